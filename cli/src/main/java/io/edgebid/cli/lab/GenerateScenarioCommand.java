@@ -41,7 +41,7 @@ final class GenerateScenarioCommand implements Callable<Integer> {
             description = "stadium (default), small, herding, surge, non_metric,"
                     + " equidistant, overload, fragmented, sustained, single_origin,"
                     + " repeated_bursts, match_night, tight_limits, many_models, wide, dense,"
- + " metro, metro_small, large_states, long_chats or thin_uplinks.")
+                    + " metro, metro_small, large_states, long_chats or thin_uplinks.")
     Shape shape = Shape.STADIUM;
 
     @Option(
@@ -84,19 +84,31 @@ final class GenerateScenarioCommand implements Callable<Integer> {
     @Nullable
     Integer rackSize;
 
-    @Option(names = "--prefill-tokens-per-s", paramLabel = "X", description = "A machine's shared prefill rate; 0 for none.")
+    @Option(
+            names = "--prefill-tokens-per-s",
+            paramLabel = "X",
+            description = "A machine's shared prefill rate; 0 for none.")
     @Nullable
     Double prefillTokensPerS;
 
-    @Option(names = "--bandwidth-fraction", paramLabel = "X", description = "A site's bandwidth divided by its uplink; 0 for no limit.")
+    @Option(
+            names = "--bandwidth-fraction",
+            paramLabel = "X",
+            description = "A site's bandwidth divided by its uplink; 0 for no limit.")
     @Nullable
     Double bandwidthFraction;
 
-    @Option(names = "--slow-disk-fraction", paramLabel = "X", description = "Fraction of sites whose syncs take 3.5 ms.")
+    @Option(
+            names = "--slow-disk-fraction",
+            paramLabel = "X",
+            description = "Fraction of sites whose syncs take 3.5 ms.")
     @Nullable
     Double slowDiskFraction;
 
-    @Option(names = "--state-scale", paramLabel = "X", description = "Multiplies the cameras' large states; 0 for no states.")
+    @Option(
+            names = "--state-scale",
+            paramLabel = "X",
+            description = "Multiplies the cameras' large states; 0 for no states.")
     @Nullable
     Double stateScale;
 

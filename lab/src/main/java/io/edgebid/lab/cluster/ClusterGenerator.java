@@ -58,7 +58,8 @@ final class ClusterGenerator {
 
         EmulationFiles.create(directory.getEmulationDirectory(), spec.city().toLinks());
         EmulationFiles.writeHardware(
-                directory.getEmulationDirectory(), spec.city().sites().stream().map(CitySite::toHardware).toList());
+                directory.getEmulationDirectory(),
+                spec.city().sites().stream().map(CitySite::toHardware).toList());
         for (NodeId node : nodes) {
             writeNode(directory, node, nodes.size() == addresses.size());
         }

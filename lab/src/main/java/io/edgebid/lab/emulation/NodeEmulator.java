@@ -1,12 +1,12 @@
 package io.edgebid.lab.emulation;
 
 import io.edgebid.core.model.NodeId;
+import io.edgebid.node.config.NodeConfig;
 import io.edgebid.node.config.ResolvedConfig;
 import io.edgebid.node.executor.SimulatedExecutor;
 import io.edgebid.node.platform.Disk;
 import io.edgebid.node.platform.EventLoop;
 import io.edgebid.node.platform.Network;
-import io.edgebid.node.config.NodeConfig;
 import io.edgebid.node.transport.LinkInterceptor;
 import java.io.IOException;
 import java.io.InterruptedIOException;
@@ -28,7 +28,8 @@ public final class NodeEmulator implements EmulatedDisk.Environment {
     private final LongSupplier clock;
 
     /** {@code clock} gives Unix time in nanoseconds, on any thread. */
-    public NodeEmulator(ResolvedConfig config, NodeConfig.Emulation emulation, EventLoop loop, LongSupplier clock) throws IOException {
+    public NodeEmulator(ResolvedConfig config, NodeConfig.Emulation emulation, EventLoop loop, LongSupplier clock)
+            throws IOException {
         this.config = config;
         this.id = config.settings().id();
         this.loop = loop;

@@ -79,12 +79,15 @@ final class CityGenerator {
         int machineCount = settings.emptySite && index == settings.originCount
                 ? settings.maxMachineCount
                 : random.nextInt(settings.minMachineCount, settings.maxMachineCount + 1);
-        int memoryMibPerSlot = settings.scaleMemoryMib(settings.scarceResource == ScarceResource.MEMORY ? 10_240 : 20_480);
+        int memoryMibPerSlot =
+                settings.scaleMemoryMib(settings.scarceResource == ScarceResource.MEMORY ? 10_240 : 20_480);
         List<MachineGroup> groups = new ArrayList<>();
         int slotCount = 0;
         while (machineCount > 0) {
             int count = settings.mixedMachines ? random.nextInt(1, machineCount + 1) : machineCount;
-            int slots = settings.mixedMachines ? (settings.slotsPerMachine << random.nextInt(4)) / 4 : settings.slotsPerMachine;
+            int slots = settings.mixedMachines
+                    ? (settings.slotsPerMachine << random.nextInt(4)) / 4
+                    : settings.slotsPerMachine;
             groups.add(new MachineGroup(count, slots, slots * memoryMibPerSlot));
             machineCount -= count;
             slotCount += count * slots;
@@ -95,7 +98,9 @@ final class CityGenerator {
         return CitySite.of(formatSiteId(index), district, uplinkMbps, groups)
                 .withHardware(
                         splitIntoRacks(groups),
-                        settings.slowDiskFraction > 0 && random.nextDouble() < settings.slowDiskFraction ? SLOW_DISK : null,
+                        settings.slowDiskFraction > 0 && random.nextDouble() < settings.slowDiskFraction
+                                ? SLOW_DISK
+                                : null,
                         settings.bandwidthFraction == 0 ? null : settings.bandwidthFraction * uplinkMbps)
                 .withPolicy(new SitePolicy(
                         settings.highWatermark,

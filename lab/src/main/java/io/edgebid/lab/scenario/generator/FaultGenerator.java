@@ -14,15 +14,15 @@ import io.edgebid.lab.scenario.WorkloadEvent.Pause;
 import io.edgebid.lab.scenario.WorkloadEvent.Restart;
 import io.edgebid.lab.scenario.WorkloadEvent.Resume;
 import io.edgebid.lab.scenario.WorkloadEvent.SetLink;
-import io.edgebid.lab.scenario.generator.GeneratorSettings.Faults;
 import io.edgebid.lab.scenario.WorkloadEvent.SlowDisk;
 import io.edgebid.lab.scenario.WorkloadEvent.SlowProcessor;
-import org.jspecify.annotations.Nullable;
+import io.edgebid.lab.scenario.generator.GeneratorSettings.Faults;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Adds faults at the peak of the first burst, and repairs each after every lease has lapsed. */
 final class FaultGenerator {

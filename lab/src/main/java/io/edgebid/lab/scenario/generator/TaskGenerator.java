@@ -49,8 +49,13 @@ final class TaskGenerator {
         weightedTypes = TASK_TYPES.stream()
                 .filter(type -> !settings.camerasOnly || type.kind() == TaskKind.CAMERA)
                 .filter(type -> settings.taskSizes != (type.slots() == 1 ? TaskSizes.LARGE : TaskSizes.SMALL))
-                .map(type -> new TaskType(type.weight(), type.kind(), type.model(), type.slots(),
-                        settings.scaleMemoryMib(type.memoryMib()), type.uplinkMbps()))
+                .map(type -> new TaskType(
+                        type.weight(),
+                        type.kind(),
+                        type.model(),
+                        type.slots(),
+                        settings.scaleMemoryMib(type.memoryMib()),
+                        type.uplinkMbps()))
                 .flatMap(type -> Collections.nCopies(type.weight(), type).stream())
                 .toList();
     }
@@ -66,21 +71,24 @@ final class TaskGenerator {
     Submit drawTask(String origin) {
         TaskType type = weightedTypes.get(random.nextInt(weightedTypes.size()));
         return new Submit(
-                null,
-                type.kind().name().toLowerCase(Locale.ROOT) + "-" + taskCount++,
-                origin,
-                type.kind(),
-                drawModel(type),
-                type.slots(),
-                type.memoryMib(),
-                type.uplinkMbps(),
-                Math.max(settings.minLatencyLimitMs, LATENCY_LIMITS_MS[random.nextInt(LATENCY_LIMITS_MS.length)]),
-                random.nextInt(3_600, 14_400),
-                selectPriority(type.kind() == TaskKind.CAMERA ? CAMERA_PRIORITY : CHAT_PRIORITY),
-                null,
-                null,
-                null,
-                null).withWork(new WorkGenerator(settings, random).drawWork(type.kind()));
+                        null,
+                        type.kind().name().toLowerCase(Locale.ROOT) + "-" + taskCount++,
+                        origin,
+                        type.kind(),
+                        drawModel(type),
+                        type.slots(),
+                        type.memoryMib(),
+                        type.uplinkMbps(),
+                        Math.max(
+                                settings.minLatencyLimitMs,
+                                LATENCY_LIMITS_MS[random.nextInt(LATENCY_LIMITS_MS.length)]),
+                        random.nextInt(3_600, 14_400),
+                        selectPriority(type.kind() == TaskKind.CAMERA ? CAMERA_PRIORITY : CHAT_PRIORITY),
+                        null,
+                        null,
+                        null,
+                        null)
+                .withWork(new WorkGenerator(settings, random).drawWork(type.kind()));
     }
 
     /** Returns {@code task} as a timed submission, which may be a district camera. */
@@ -89,23 +97,24 @@ final class TaskGenerator {
                 && task.kind() == TaskKind.CAMERA
                 && random.nextDouble() < settings.districtCameraFraction;
         return new Submit(
-                atMs,
-                task.task(),
-                task.site(),
-                task.kind(),
-                task.model(),
-                task.acceleratorSlots(),
-                task.memoryMib(),
-                task.uplinkMbps(),
-                isDistrictCamera
-                        ? districtLimitsMsByOrigin.computeIfAbsent(task.site(), this::computeDistrictLimitMs)
-                        : task.latencyLimitMs(),
-                durationS,
-                isDistrictCamera ? selectPriority(DISTRICT_CAMERA_PRIORITY) : task.priority(),
-                null,
-                null,
-                null,
-                null).withWork(task.getWork());
+                        atMs,
+                        task.task(),
+                        task.site(),
+                        task.kind(),
+                        task.model(),
+                        task.acceleratorSlots(),
+                        task.memoryMib(),
+                        task.uplinkMbps(),
+                        isDistrictCamera
+                                ? districtLimitsMsByOrigin.computeIfAbsent(task.site(), this::computeDistrictLimitMs)
+                                : task.latencyLimitMs(),
+                        durationS,
+                        isDistrictCamera ? selectPriority(DISTRICT_CAMERA_PRIORITY) : task.priority(),
+                        null,
+                        null,
+                        null,
+                        null)
+                .withWork(task.getWork());
     }
 
     /** Draws one of the type's models by Zipf's law. */
@@ -117,7 +126,8 @@ final class TaskGenerator {
 
     /** Returns k, from 1 to {@code count}, with a weight of 1 / k. */
     static int drawZipfRank(Random random, int count) {
-        double weightSum = IntStream.rangeClosed(1, count).mapToDouble(rank -> 1.0 / rank).sum();
+        double weightSum =
+                IntStream.rangeClosed(1, count).mapToDouble(rank -> 1.0 / rank).sum();
         int rank = 1;
         for (double weight = random.nextDouble(weightSum) - 1; weight >= 0 && rank < count; weight -= 1.0 / rank) {
             rank++;

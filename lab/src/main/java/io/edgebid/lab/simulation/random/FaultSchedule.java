@@ -267,11 +267,14 @@ final class FaultSchedule implements SimulationListener {
                 Site declaration = city.getDirectory().getSite(site);
                 var rack = declaration.getFailureDomain(node.getId().index());
                 city.listNodes(site).stream()
-                        .filter(member -> declaration.getFailureDomain(member.getId().index()).equals(rack))
+                        .filter(member -> declaration
+                                .getFailureDomain(member.getId().index())
+                                .equals(rack))
                         .forEach(member -> processes.stopNode(member, SimulatedNode::cutPower, durationNanos));
             }
             case SLOW_DISK ->
-                processes.slowDownNode(node, new Slowdown(node.getId(), drawLogUniform(random, 10, 100), 1), durationNanos);
+                processes.slowDownNode(
+                        node, new Slowdown(node.getId(), drawLogUniform(random, 10, 100), 1), durationNanos);
             case SLOW_PROCESSOR ->
                 processes.slowDownNode(node, new Slowdown(node.getId(), 0, random.nextDouble(0.1, 0.9)), durationNanos);
             case SITE_PAUSE ->

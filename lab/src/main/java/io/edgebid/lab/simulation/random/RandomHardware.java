@@ -50,7 +50,9 @@ record RandomHardware(RandomGenerator random) {
         double syncMs = drawLogUniform(random, 0.5, 8);
         DiskSpec disk = new DiskSpec(syncMs, syncMs * random.nextDouble(1, 4), drawLogUniform(random, 50, 1000));
         return site.withHardware(
-                groups, random.nextBoolean() ? disk : null, random.nextInt(4) > 0 ? drawLogUniform(random, 100, 10_000) : null);
+                groups,
+                random.nextBoolean() ? disk : null,
+                random.nextInt(4) > 0 ? drawLogUniform(random, 100, 10_000) : null);
     }
 
     private WorkloadEvent extendEvent(WorkloadEvent event) {

@@ -101,7 +101,8 @@ public record RandomRun(
         boolean hasDevices = seed % DEVICE_PERIOD == 0;
         boolean hasHardware = Math.floorMod(seed, HARDWARE_PERIOD) == 5;
         Scenario plainScenario = RandomScenario.generateScenario(random.split(), durationMs, hasDevices);
-        Scenario scenario = hasHardware ? new RandomHardware(random.split()).extendScenario(plainScenario) : plainScenario;
+        Scenario scenario =
+                hasHardware ? new RandomHardware(random.split()).extendScenario(plainScenario) : plainScenario;
         SimulationSettings settings = drawSettings(random);
         SimulatedCity city = new SimulatedCity(scenario.city(), settings);
         if (trace != null) {

@@ -72,7 +72,8 @@ final class RandomScenario {
 
     /** Returns {@code site} with new capacities, each of which may be higher or lower. */
     static CitySite redrawCapacity(RandomGenerator random, CitySite site, boolean hasDevices) {
-        CitySite resized = drawSite(random, site.id(), site.district(), site.listGroupsByMachine().size(), hasDevices);
+        CitySite resized = drawSite(
+                random, site.id(), site.district(), site.listGroupsByMachine().size(), hasDevices);
         return RandomHardware.copyHardware(site, resized).withPolicy(site.toPolicy());
     }
 

@@ -112,14 +112,16 @@ class ScenarioGeneratorTest {
         scenario.write(directory, true);
 
         assertThat(Scenario.read(directory)).isEqualTo(scenario);
-        assertThat(scenario.city().sites()).anyMatch(site -> site.disk() != null).allSatisfy(site -> {
-            int machineCount = site.listGroupsByMachine().size();
-            assertThat(machineCount).isBetween(6, 12);
-            assertThat(List.of("rack-0", "rack-1", "rack-2"))
-                    .allSatisfy(rack -> assertThat(site.listRackMachines(rack))
-                            .hasSizeBetween(machineCount / 3, Math.ceilDiv(machineCount, 3)));
-            assertThat(site.bandwidthMbps()).isEqualTo(site.uplinkMbps() / 4.0);
-        });
+        assertThat(scenario.city().sites())
+                .anyMatch(site -> site.disk() != null)
+                .allSatisfy(site -> {
+                    int machineCount = site.listGroupsByMachine().size();
+                    assertThat(machineCount).isBetween(6, 12);
+                    assertThat(List.of("rack-0", "rack-1", "rack-2"))
+                            .allSatisfy(rack -> assertThat(site.listRackMachines(rack))
+                                    .hasSizeBetween(machineCount / 3, Math.ceilDiv(machineCount, 3)));
+                    assertThat(site.bandwidthMbps()).isEqualTo(site.uplinkMbps() / 4.0);
+                });
         assertThat(scenario.listEvents())
                 .filteredOn(Submit.class::isInstance)
                 .map(Submit.class::cast)
