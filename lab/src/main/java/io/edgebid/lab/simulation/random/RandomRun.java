@@ -160,7 +160,8 @@ public record RandomRun(
                 earlyViolations.removeIf(backoff::explains);
                 city.getEvents().advanceTime(extensionNanos);
             }
-            if (hasSlowStops) {
+            // Transfers and prefills prolong a move as a slow stop does.
+            if (hasSlowStops || hasHardware) {
                 earlyViolations.addAll(faults.findViolations(city.createRecord(history, faults.getQuorumOutages())));
                 // Only a leak cannot be told yet, from the capacity of an automatic move that is still in progress.
                 earlyViolations.removeIf(violation -> violation.rule() == Rule.CAPACITY_LEAK);
