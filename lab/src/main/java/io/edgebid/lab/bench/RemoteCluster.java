@@ -41,7 +41,8 @@ final class RemoteCluster implements FaultControl, AutoCloseable {
     /** Rejects a scenario that needs {@link #applyProcessFault}. */
     static void checkScenario(Scenario scenario) {
         for (WorkloadEvent event : scenario.timedEvents()) {
-            if (event instanceof WorkloadEvent.MachineFault && !(event instanceof WorkloadEvent.Isolate)) {
+            if (event instanceof WorkloadEvent.MachineFault
+                    && !(event instanceof WorkloadEvent.Isolate || event instanceof WorkloadEvent.SlowDisk)) {
                 throw new IllegalArgumentException(
                         "with --cluster, processes cannot be signalled; apply " + Json.toText(event)
                                 + " on its host and declare it with 'edgebid assemble --faults', or pass --supervised");

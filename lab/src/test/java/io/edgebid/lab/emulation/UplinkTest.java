@@ -60,7 +60,8 @@ class UplinkTest implements Network, EventLoop {
         DatagramChannel firstChannel = bindChannel();
         DatagramChannel secondChannel = bindChannel();
         List<InetSocketAddress> peers = List.of(InetSocketAddress.createUnresolved(
-                InetAddress.getLoopbackAddress().getHostAddress(), secondChannel.socket().getLocalPort()));
+                InetAddress.getLoopbackAddress().getHostAddress(),
+                secondChannel.socket().getLocalPort()));
         try (ReplicatedBacklog first = new ReplicatedBacklog(firstChannel, peers, () -> 0);
                 ReplicatedBacklog second = new ReplicatedBacklog(secondChannel, List.of(), () -> 9 * MILLISECOND)) {
             first.appendWork(5 * MILLISECOND, MILLISECOND / 2);

@@ -21,7 +21,7 @@ import org.junit.jupiter.api.io.TempDir;
 class ScenarioHardwareTest {
     private static final String CITY = """
             {"sites": [
-              {"id": "a", "uplink_mbps": 1000, %s "machines": [
+              {"id": "a", "uplink_mbps": 1000, SITE_KEYS "machines": [
                 {"count": 1, "accelerator_slots": 4, "memory_mib": 9000, "rack": "left"},
                 {"count": 2, "accelerator_slots": 4, "memory_mib": 9000, "rack": "right"}]},
               {"id": "b", "uplink_mbps": 1000, "machines": [
@@ -30,9 +30,8 @@ class ScenarioHardwareTest {
             """;
     private static final String WORKLOAD = """
             {"op": "submit", "task": "t", "site": "a", "model": "m", "accelerator_slots": 1, "memory_mib": 100, \
-            "uplink_mbps": 1, "latency_limit_ms": 150, "duration_s": 600, %s}
+            "uplink_mbps": 1, "latency_limit_ms": 150, "duration_s": 600, TASK_KEYS}
             {"at_ms": 1010, "op": "offload", "task": "t", "site": "a"}
-            %s
             """;
     private static final String CAMERA = "\"kind\": \"camera\"";
 
@@ -101,8 +100,8 @@ class ScenarioHardwareTest {
 
     /** Returns the offload's wait in milliseconds, after checking every promise. */
     private double simulateOffload(String siteKeys, String taskKeys, String faults) throws IOException {
-        Files.writeString(directory.resolve("city.json"), CITY.formatted(siteKeys));
-        Files.writeString(directory.resolve("workload.jsonl"), WORKLOAD.formatted(taskKeys, faults));
+        Files.writeString(directory.resolve("city.json"), CITY.replace("SITE_KEYS", siteKeys));
+        Files.writeString(directory.resolve("workload.jsonl"), WORKLOAD.replace("TASK_KEYS", taskKeys) + faults);
         run = new RunIndex(SimulatedReplay.simulateScenario(
                 Scenario.read(directory),
                 new ReplayTiming(10, 60),
