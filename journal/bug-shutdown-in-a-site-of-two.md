@@ -70,7 +70,8 @@ It now waits for a notice that says that it is not needed, or for a whole worker
 A threshold alone also misses a stall that begins with the signal. So the leader lets a voter exit only once the others have synced every entry up to its release of its lease (`VoterProgress`).
 A voter that is 2 s behind no longer counts as staying, and the tasks then stop in order while the exiting voter still completes the quorum.
 The first attempt dated the release at the last tick that saw the worker stopping. An idle worker is gone between two ticks, so two of the test's four cases still failed.
-`taskIsNotKilledWhenAVoterShutsDownBesideAStalledOne` failed before, and `shutdownBesideAVoterWithASlowDiskStopsNoTask` checks for false positives. The cost is two more ticks, 0.2 s, in each voter's shutdown.
+`taskIsNotKilledWhenAVoterShutsDownBesideAStalledOne` failed before, and `shutdownBesideAVoterWithASlowDiskStopsNoTask` checks for false positives.
+Telling the voter meanwhile that it was still needed restarted its exit delay, and took an ordinary shutdown past the 0.5 s of `ReconfigurationTest`. The leader now only withholds its notice, so the two waits overlap.
 
 **Open: a needless stop.** If a standby of a site of five is silent for about 2 s while two voters shut down, the site's own tasks are stopped. When it returns, the voters no longer wait, and the tasks stay down until the quorum is back. No state is lost.
 No fix was tried: the leader would have to remember these stops until each task has restarted. `taskRunsOnAFallbackLeaseAfterABriefSilenceOfAStandby` is expected to fail.

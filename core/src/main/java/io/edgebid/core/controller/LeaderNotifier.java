@@ -70,7 +70,12 @@ final class LeaderNotifier {
         // A voter that shuts down waits for a notice that it is not needed.
         boolean anyLeaving =
                 notice.getWorkerStopping() || components.workers.getShutdowns().isAnyLeaving();
+        boolean releaseWithheld =
+                !notice.getWorkerStopping() && components.workers.getShutdowns().isRemainingQuorumUnconfirmed();
         for (Integer node : nodes) {
+            if (releaseWithheld && components.workers.getShutdowns().isLeaving(node)) {
+                continue;
+            }
             if (summaryDue || anyLeaving || !components.workers.isReporting(node)) {
                 context.sendToNode(
                         node, Frame.newBuilder().setLeaderNotice(voters.contains(node) ? voterNotice : notice));
@@ -82,7 +87,6 @@ final class LeaderNotifier {
     private boolean isQuorumNeeded() {
         ShutdownMonitor shutdowns = components.workers.getShutdowns();
         boolean stopping = shutdowns.isAnyStopping()
-                || shutdowns.isRemainingQuorumUnconfirmed()
                 || !shutdowns.listExecutionsEndingWithQuorum().isEmpty();
         if (stopping || !shutdowns.isAnyLeaving()) {
             handoverStartNanos = context.getNowNanos();

@@ -81,6 +81,12 @@ public final class ShutdownMonitor {
         return sessionsByNode.values().stream().anyMatch(session -> session.isLeaving() && session.registered);
     }
 
+    /** Returns whether the node has got SIGTERM. */
+    public boolean isLeaving(int node) {
+        WorkerSession session = sessionsByNode.get(node);
+        return session != null && session.isLeaving();
+    }
+
     /** Returns whether a node has got SIGTERM and has not exited. */
     public boolean isAnyLeaving() {
         return sessionsByNode.values().stream()
