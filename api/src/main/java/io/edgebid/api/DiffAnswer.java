@@ -1,6 +1,7 @@
 package io.edgebid.api;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** What a {@code PUT} would do with each task, in the order of the request. */
 public record DiffAnswer(List<Diff> tasks) {
@@ -9,6 +10,11 @@ public record DiffAnswer(List<Diff> tasks) {
      *
      * @param exists a task with this id has not ended; otherwise it would be created
      * @param fields those of an existing task that would change
+     * @param revertible the origin keeps another version of the task, which a revert would restore
      */
-    public record Diff(String id, boolean exists, List<String> fields) {}
+    public record Diff(
+            String id,
+            boolean exists,
+            List<String> fields,
+            @Nullable Boolean revertible) {}
 }

@@ -125,6 +125,8 @@ class OpenApiTest {
         callRoute("PUT /v1/tasks/{id}", "other", TASK.formatted("gate", 1), 400);
         callRoute("PUT /v1/tasks/{id}", "gate", TASK.formatted("gate", 1), 200);
         callRoute("POST /v1/diff", "", "{\"tasks\": [" + TASK.formatted("gate", 2) + "]}", 200);
+        callRoute("POST /v1/tasks/{id}/revert", "gate", "", 400);
+        callRoute("POST /v1/promote", "", "{\"tasks\": [\"gate\"]}", 200);
         callRoute("POST /v1/shed", "", "{\"task_count\": 1}", 200);
         callRoute("POST /v1/tasks/{id}/recall", "gate", "", 200);
         callRoute("POST /v1/tasks/{id}/offload", "gate", "", 200);

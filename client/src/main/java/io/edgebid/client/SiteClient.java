@@ -19,6 +19,8 @@ import io.edgebid.api.NodeHealth;
 import io.edgebid.api.NodeInfo;
 import io.edgebid.api.PeerListing;
 import io.edgebid.api.PlacementAnswer;
+import io.edgebid.api.PromoteAnswer;
+import io.edgebid.api.PromoteRequest;
 import io.edgebid.api.RecoveryAnswer;
 import io.edgebid.api.RefusalListing;
 import io.edgebid.api.ShedAnswer;
@@ -101,6 +103,22 @@ public final class SiteClient {
 
     public CompletableFuture<PlacementAnswer> putTask(TaskSubmission task, String idempotencyKey) {
         return requestPlacement(HttpMethod.PUT, task.id(), formatTaskTarget(task.id(), ""), task, idempotencyKey);
+    }
+
+    /** Like {@link #putTask}, but the origin keeps the replaced version for {@link #revertTask}. */
+    public CompletableFuture<PlacementAnswer> putRevertibleTask(TaskSubmission task, String idempotencyKey) {
+        return requestPlacement(
+                HttpMethod.PUT, task.id(), formatTaskTarget(task.id(), "?revertible=true"), task, idempotencyKey);
+    }
+
+    /** Changes the task back to the version that {@link #putRevertibleTask} has replaced. */
+    public CompletableFuture<PlacementAnswer> revertTask(String taskId, String idempotencyKey) {
+        return requestPlacement(POST, taskId, formatTaskTarget(taskId, "/revert"), null, idempotencyKey);
+    }
+
+    /** Makes the origin forget the replaced versions of up to {@link PromoteRequest#MAX_TASK_COUNT} tasks. */
+    public CompletableFuture<PromoteAnswer> promoteTasks(List<String> taskIds) {
+        return callLeader(POST, "/v1/promote", new PromoteRequest(taskIds), generateKey(), PromoteAnswer.class);
     }
 
     /** Says what {@link #putTask} would do with each task. Their JSON must fit in {@link ApiLimits#MAX_BODY_BYTES}. */

@@ -17,6 +17,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.List;
@@ -31,11 +32,12 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.locks.LockSupport;
-import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
@@ -44,6 +46,7 @@ import picocli.CommandLine.Parameters;
         name = "apply",
         description = {
             "Creates and changes tasks to match a YAML or JSON file, and shows the difference.",
+            "Updates tasks in batches, and reverts them if the new version fails.",
             "With --site or --url, applies only that site's tasks."
         },
         footer = {
@@ -67,8 +70,16 @@ public final class ApplyCommand extends ClientCommand {
      * What a run found and did.
      *
      * @param unavailable why each site whose tasks could not be compared was left as it is
+     * @param skippedCount the updates that were not tried
+     * @param stopCause why the rollout stopped early
      */
-    record Result(List<FleetChange> changes, long unchangedCount, boolean dryRun, Map<String, String> unavailable) {}
+    record Result(
+            List<FleetChange> changes,
+            long unchangedCount,
+            boolean dryRun,
+            Map<String, String> unavailable,
+            int skippedCount,
+            @Nullable String stopCause) {}
 
     @Parameters(paramLabel = "FILE", description = "The tasks that should exist.")
     private Path file = Path.of("");
@@ -81,6 +92,9 @@ public final class ApplyCommand extends ClientCommand {
             description = "Also cancel the tasks that the file lacks, if it has tasks of their kind and origin.")
     private boolean prunes;
 
+    @Mixin
+    private RolloutOptions rolloutOptions = new RolloutOptions();
+
     /** A call fails the command only before the first change. Later failures are part of the result. */
     @Override
     boolean isReadOnly() {
@@ -89,12 +103,14 @@ public final class ApplyCommand extends ClientCommand {
 
     @Override
     protected int runCommand(ClientTransport transport) throws IOException {
+        rolloutOptions.checkRanges();
         Map<String, SiteReconciler> sites = createReconcilers(transport);
         Map<String, String> unavailable = new ConcurrentSkipListMap<>();
-        List<FleetChange> changes =
-                mapConcurrently(List.copyOf(sites.values()), site -> planChanges(site, unavailable)).stream()
+        List<PlannedChange> plan =
+                Concurrently.mapAll(List.copyOf(sites.values()), site -> planChanges(site, unavailable)).stream()
                         .flatMap(List::stream)
                         .toList();
+        List<FleetChange> changes = plan.stream().map(PlannedChange::change).toList();
         long unchangedCount = sites.values().stream()
                         .filter(site -> !unavailable.containsKey(site.site()))
                         .mapToLong(site -> site.declared().size())
@@ -102,8 +118,13 @@ public final class ApplyCommand extends ClientCommand {
                 - changes.stream()
                         .filter(change -> change.action() != Action.CANCEL)
                         .count();
-        Result result = new Result(dryRun ? changes : makeChanges(changes, sites), unchangedCount, dryRun, unavailable);
+        Rollout.Result made = dryRun ? new Rollout.Result(changes, 0, null) : executePlan(plan, sites);
+        Result result =
+                new Result(made.changes(), unchangedCount, dryRun, unavailable, made.skippedCount(), made.stopCause());
         printResult(result, ApplyCommand::formatResult);
+        if (made.stopCause() != null) {
+            printDiagnostic("the rollout stopped: " + made.stopCause());
+        }
         unavailable.forEach((site, failure) -> printDiagnostic(site + ": " + failure));
         if (!unavailable.isEmpty()) {
             return ExitCodes.FAILURE;
@@ -115,6 +136,30 @@ public final class ApplyCommand extends ClientCommand {
             return ExitCodes.SUCCESS;
         }
         return failures.stream().allMatch(FleetChange::isRefused) ? ExitCodes.REFUSED : ExitCodes.FAILURE;
+    }
+
+    private Rollout.Result executePlan(List<PlannedChange> plan, Map<String, SiteReconciler> sites) {
+        Predicate<PlannedChange> isBatched =
+                planned -> planned.change().action() == Action.UPDATE && !rolloutOptions.allAtOnce;
+        List<FleetChange> results = new ArrayList<>(makeChanges(
+                plan.stream()
+                        .filter(isBatched.negate())
+                        .map(PlannedChange::change)
+                        .toList(),
+                sites));
+        List<PlannedChange> updates = plan.stream().filter(isBatched).toList();
+        if (!updates.isEmpty()) {
+            waitForStops(
+                    results.stream()
+                            .filter(change -> change.action() == Action.CANCEL && change.failure() == null)
+                            .toList(),
+                    sites);
+        }
+        Rollout.Result rollout = new Rollout(
+                        sites, rolloutOptions, UpdateMonitor.Timer.SYSTEM, outputOptions::printProgress)
+                .updateTasks(updates);
+        results.addAll(rollout.changes());
+        return new Rollout.Result(results, rollout.skippedCount(), rollout.stopCause());
     }
 
     private Map<String, SiteReconciler> createReconcilers(ClientTransport transport) throws IOException {
@@ -182,7 +227,7 @@ public final class ApplyCommand extends ClientCommand {
     }
 
     /** Throws {@link IllegalArgumentException} if the site would reject a change, so that no site changes anything. */
-    private List<FleetChange> planChanges(SiteReconciler site, Map<String, String> unavailable) {
+    private List<PlannedChange> planChanges(SiteReconciler site, Map<String, String> unavailable) {
         // A file of cameras must not cancel the chats that an application has submitted.
         Set<TaskKind> prunedKinds = EnumSet.noneOf(TaskKind.class);
         if (prunes) {
@@ -222,7 +267,8 @@ public final class ApplyCommand extends ClientCommand {
                 CompletableFuture<List<FleetChange>> step = latestSteps
                         .getOrDefault(id, CompletableFuture.completedFuture(List.of()))
                         .thenApplyAsync(
-                                _ -> mapConcurrently(due, change -> site.makeChange(change, unfinishedCancels::add)),
+                                _ -> Concurrently.mapAll(
+                                        due, change -> site.makeChange(change, unfinishedCancels::add)),
                                 Thread::startVirtualThread);
                 latestSteps.put(id, step);
                 steps.add(step);
@@ -242,30 +288,24 @@ public final class ApplyCommand extends ClientCommand {
                 : results;
     }
 
-    private static void waitForStops(Set<FleetChange> cancels, Map<String, SiteReconciler> sites) {
+    private static void waitForStops(Collection<FleetChange> cancels, Map<String, SiteReconciler> sites) {
         long startNanos = System.nanoTime();
-        for (FleetChange cancel : cancels) {
+        var _ = Concurrently.mapAll(cancels, cancel -> {
             while (System.nanoTime() - startNanos < STOP_TIMEOUT.toNanos()
                     && Objects.requireNonNull(sites.get(cancel.site())).isCancelling(cancel.task())) {
                 LockSupport.parkNanos(STOP_POLL_INTERVAL.toNanos());
             }
-        }
+            return cancel;
+        });
     }
 
     private static List<FleetChange> repeatRefused(
             List<FleetChange> results, Action action, Map<String, SiteReconciler> sites) {
-        return mapConcurrently(
+        return Concurrently.mapAll(
                 results,
                 result -> result.action() == action && result.isRefused()
                         ? Objects.requireNonNull(sites.get(result.site())).makeChange(result.withFailure(null), _ -> {})
                         : result);
-    }
-
-    private static <T, R> List<R> mapConcurrently(List<T> inputs, Function<T, R> function) {
-        List<CompletableFuture<R>> results = inputs.stream()
-                .map(input -> CompletableFuture.supplyAsync(() -> function.apply(input), Thread::startVirtualThread))
-                .toList();
-        return results.stream().map(CompletableFuture::join).toList();
     }
 
     private static String formatResult(Result result) {
@@ -281,7 +321,8 @@ public final class ApplyCommand extends ClientCommand {
                                 result.unchangedCount(),
                                 result.changes().stream()
                                         .filter(change -> change.failure() != null)
-                                        .count());
+                                        .count())
+                + (result.skippedCount() == 0 ? "" : ", " + result.skippedCount() + " skipped");
         return Stream.concat(result.changes().stream().map(FleetChange::formatLine), Stream.of(summary))
                 .collect(Collectors.joining("\n"));
     }

@@ -1,35 +1,48 @@
 package io.edgebid.cli.site;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.edgebid.api.ApiException;
 import io.edgebid.api.ApiLimits;
 import io.edgebid.api.DiffAnswer;
 import io.edgebid.api.DiffRequest;
 import io.edgebid.api.Outcome;
 import io.edgebid.api.PlacementAnswer;
+import io.edgebid.api.ProblemType;
+import io.edgebid.api.PromoteRequest;
+import io.edgebid.api.TaskEvent;
 import io.edgebid.api.TaskKind;
 import io.edgebid.api.TaskState;
 import io.edgebid.api.TaskStatus;
 import io.edgebid.api.TaskSubmission;
 import io.edgebid.api.json.Json;
 import io.edgebid.cli.site.FleetChange.Action;
+import io.edgebid.cli.site.PlannedChange.Condition;
 import io.edgebid.client.SiteClient;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Finds and makes the changes that one origin's declared tasks call for. Its methods block. */
-record SiteReconciler(String site, SiteClient client, Map<String, TaskSubmission> declared, SiteCaller caller) {
+record SiteReconciler(String site, SiteClient client, Map<String, TaskSubmission> declared, SiteCaller caller)
+        implements RolloutTarget {
+    /** For more tasks, a listing of the site costs less than a request for each. */
+    private static final int MAX_SINGLE_QUERY_COUNT = 32;
+
     private static final Set<String> TRANSIENT_REASONS =
             Set.of("task_busy", "overloaded", "deadline_exceeded", "site_unreachable");
 
     /** Lists the cancellations of undeclared tasks of {@code prunedKinds}, and then the other changes. */
-    List<FleetChange> planChanges(Set<TaskKind> prunedKinds) {
+    List<PlannedChange> planChanges(Set<TaskKind> prunedKinds) {
         // Connects first, so that the handshake does not use up a request's 2 s.
         var _ = caller.callSite(_ -> client.getHealth(), _ -> true);
         List<DiffAnswer.Diff> diffs = new ArrayList<>();
@@ -42,25 +55,40 @@ record SiteReconciler(String site, SiteClient client, Map<String, TaskSubmission
                 || diffs.stream().anyMatch(diff -> !diff.fields().isEmpty())) {
             caller.callSite(_ -> client.listTasks(), _ -> true).forEach(task -> current.put(task.id(), task));
         }
-        List<FleetChange> changes = new ArrayList<>();
+        List<PlannedChange> changes = new ArrayList<>();
         for (TaskStatus task : current.values()) {
             if ((task.state() == TaskState.RUNNING || task.state() == TaskState.PENDING)
                     && prunedKinds.contains(task.kind())
                     && !declared.containsKey(task.id())) {
-                changes.add(new FleetChange(site, task.id(), Action.CANCEL, List.of(), null));
+                changes.add(new PlannedChange(
+                        new FleetChange(site, task.id(), Action.CANCEL, List.of(), null),
+                        task.model(),
+                        Condition.NORMAL));
             }
         }
         for (DiffAnswer.Diff diff : diffs) {
-            if (!diff.exists() || !diff.fields().isEmpty()) {
-                changes.add(new FleetChange(
+            if (!diff.exists() || !diff.fields().isEmpty() || Boolean.TRUE.equals(diff.revertible())) {
+                TaskStatus status = current.get(diff.id());
+                FleetChange change = new FleetChange(
                         site,
                         diff.id(),
                         diff.exists() ? Action.UPDATE : Action.CREATE,
-                        describeFields(diff, current.get(diff.id())),
-                        null));
+                        describeFields(diff, status),
+                        null);
+                changes.add(new PlannedChange(change, getDeclared(diff.id()).model(), classifyTask(diff, status)));
             }
         }
         return changes;
+    }
+
+    private static Condition classifyTask(DiffAnswer.Diff diff, @Nullable TaskStatus status) {
+        if (diff.exists() && diff.fields().isEmpty()) {
+            return Condition.UNPROMOTED;
+        }
+        // A task that crashes soon after each start is ready at times.
+        return status != null && status.failureCount() > (status.ready() ? 1 : 0)
+                ? Condition.FAILING
+                : Condition.NORMAL;
     }
 
     /**
@@ -69,16 +97,71 @@ record SiteReconciler(String site, SiteClient client, Map<String, TaskSubmission
      * @param onCancelling gets a cancel whose task has not freed its capacity yet
      */
     FleetChange makeChange(FleetChange change, Consumer<FleetChange> onCancelling) {
+        if (change.action() != Action.CANCEL) {
+            return updateTask(change, /* revertible= */ false);
+        }
         try {
-            if (change.action() == Action.CANCEL) {
-                TaskStatus status = caller.callSite(key -> client.cancelTask(change.task(), key), _ -> true);
-                if (status.state() == TaskState.CANCELLING) {
-                    onCancelling.accept(change);
-                }
-                return change;
+            TaskStatus status = caller.callSite(key -> client.cancelTask(change.task(), key), _ -> true);
+            if (status.state() == TaskState.CANCELLING) {
+                onCancelling.accept(change);
             }
-            PlacementAnswer answer =
-                    caller.callSite(key -> client.putTask(getDeclared(change.task()), key), SiteReconciler::isFinal);
+            return change;
+        } catch (CompletionException e) {
+            return change.withFailure(Objects.requireNonNull(e.getCause()).getMessage());
+        }
+    }
+
+    @Override
+    public FleetChange updateTask(FleetChange change, boolean revertible) {
+        TaskSubmission task = getDeclared(change.task());
+        return requestPlacement(
+                change, key -> revertible ? client.putRevertibleTask(task, key) : client.putTask(task, key));
+    }
+
+    @Override
+    public FleetChange revertTask(FleetChange change) {
+        return requestPlacement(change, key -> client.revertTask(change.task(), key));
+    }
+
+    @Override
+    public void promoteTasks(List<String> taskIds) {
+        for (int start = 0; start < taskIds.size(); start += PromoteRequest.MAX_TASK_COUNT) {
+            List<String> part = taskIds.subList(start, Math.min(taskIds.size(), start + PromoteRequest.MAX_TASK_COUNT));
+            var _ = caller.callSite(_ -> client.promoteTasks(part), _ -> true);
+        }
+    }
+
+    @Override
+    public Map<String, TaskStatus> getStatuses(List<String> taskIds) {
+        List<TaskStatus> statuses = taskIds.size() > MAX_SINGLE_QUERY_COUNT
+                ? caller.callSite(_ -> client.listTasks(), _ -> true)
+                : Concurrently.mapAll(taskIds, this::findTask).stream()
+                        .flatMap(Optional::stream)
+                        .toList();
+        return statuses.stream().collect(Collectors.toMap(TaskStatus::id, status -> status));
+    }
+
+    @Override
+    public List<TaskEvent> getHistory(String taskId) {
+        return caller.callSite(_ -> client.getTaskHistory(taskId), _ -> true).events();
+    }
+
+    private Optional<TaskStatus> findTask(String taskId) {
+        try {
+            return Optional.of(caller.callSite(_ -> client.getTask(taskId), _ -> true));
+        } catch (CompletionException e) {
+            if (e.getCause() instanceof ApiException cause
+                    && cause.getProblem().type().equals(ProblemType.TASK_NOT_FOUND.getUri())) {
+                return Optional.empty();
+            }
+            throw e;
+        }
+    }
+
+    private FleetChange requestPlacement(
+            FleetChange change, Function<String, CompletableFuture<PlacementAnswer>> request) {
+        try {
+            PlacementAnswer answer = caller.callSite(request, SiteReconciler::isFinal);
             return switch (answer.outcome()) {
                 case PLACED -> change;
                 case REFUSED -> change.withFailure("refused: " + answer.reason());

@@ -80,6 +80,20 @@ final class RequestHandler {
                         request.getPutTask().getSpec().getId(),
                         firstSentNanos,
                         open -> put(request.getPutTask(), open, firstSentNanos));
+            case REVERT_TASK_ID ->
+                executePlacement(
+                        caller,
+                        request,
+                        request.getRevertTaskId(),
+                        firstSentNanos,
+                        open -> revertTask(request.getRevertTaskId(), open, firstSentNanos));
+            case PROMOTE_TASKS ->
+                answerRead(
+                        caller,
+                        ClientReply.newBuilder()
+                                .setPromotedCount(RevertibleUpdates.promoteTasks(
+                                        context, request.getPromoteTasks().getTaskIdsList()))
+                                .build());
             case DIFF_TASKS -> answerRead(caller, diffTasks(request.getDiffTasks()));
             case OFFLOAD_TASK_ID ->
                 executeMove(caller, request, request.getOffloadTaskId(), MoveCause.MOVE_CAUSE_OFFLOAD, firstSentNanos);
@@ -204,15 +218,27 @@ final class RequestHandler {
         } else if (task == null || TaskTable.hasEnded(task)) {
             components.moves.submit(applySiteSettings(submission), open, firstSentNanos);
         } else {
+            TaskSpec spec = resolveUpdate(task, submission.getSpec());
             components
                     .moves
                     .getMoveRequests()
                     .updateTask(
-                            task,
-                            resolveUpdate(task, submission.getSpec()),
+                            RevertibleUpdates.recordUpdate(context, task, spec, submission.getRevertible()),
+                            spec,
                             Demand.findTarget(submission, context.getSiteId()),
                             open,
                             firstSentNanos);
+        }
+    }
+
+    private void revertTask(String taskId, OpenRequest open, long firstSentNanos) {
+        TaskRecord task = tasks.findById(taskId);
+        if (task == null) {
+            requests.answer(open, views.describeTask(taskId));
+        } else if (TaskTable.hasEnded(task) || !task.hasRevertSpec()) {
+            requests.answer(open, createInvalidReply("task " + taskId + " has ended, or has no version to revert to"));
+        } else {
+            components.moves.getMoveRequests().updateTask(task, task.getRevertSpec(), null, open, firstSentNanos);
         }
     }
 
@@ -224,7 +250,7 @@ final class RequestHandler {
             if (task != null && !TaskTable.hasEnded(task)) {
                 TaskSpec current = Placements.getDeclaredSpec(task);
                 TaskSpec next = resolveUpdate(task, spec);
-                diff.setExists(true);
+                diff.setExists(true).setRevertible(RevertibleUpdates.isRevertible(task));
                 TaskSpec.getDescriptor().getFields().stream()
                         .filter(field -> !current.getField(field).equals(next.getField(field)))
                         .forEach(field -> diff.addFields(field.getName()));

@@ -3,6 +3,7 @@ package io.edgebid.core.controller;
 import io.edgebid.core.leader.LeaderContext;
 import io.edgebid.core.ledger.TaskTable;
 import io.edgebid.core.model.Directory;
+import io.edgebid.core.model.Formats;
 import io.edgebid.core.model.Site;
 import io.edgebid.core.proto.SubmitTask;
 import io.edgebid.core.proto.TaskRecord;
@@ -32,6 +33,10 @@ final class RequestValidation {
 
     /** {@code task} is the stored one with the submission's id, if there is one. */
     static @Nullable String findPutError(LeaderContext context, SubmitTask submission, @Nullable TaskRecord task) {
+        if (submission.getRevertible() && !context.getLedger().hasFormat(Formats.RELEASE_0_6)) {
+            return "an update cannot be revertible until every voter of site " + context.getSiteId()
+                    + " has release 0.6.0";
+        }
         int forwardingMbps = submission.getSpec().getForwardingMbps();
         if (task != null && !TaskTable.hasEnded(task) && task.getSpec().getForwardingMbps() != forwardingMbps) {
             return "forwarding_mbps must stay %d until the task has ended, got %d"

@@ -13,7 +13,7 @@ public final class RequestClasses {
     private RequestClasses() {}
 
     public static RequestClass classifyRequest(ClientRequest request) {
-        if (request.hasSubmit() || request.hasPutTask()) {
+        if (request.hasSubmit() || request.hasPutTask() || request.hasRevertTaskId()) {
             return RequestClass.REQUEST_CLASS_SUBMISSION;
         }
         if (request.hasShedTaskCount() || IdempotencyKeys.isDerived(request.getIdempotencyKey())) {

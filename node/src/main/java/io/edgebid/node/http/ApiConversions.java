@@ -97,7 +97,8 @@ public final class ApiConversions {
                         diff.getExists(),
                         diff.getFieldsList().stream()
                                 .map(ApiConversions::toApiField)
-                                .toList()))
+                                .toList(),
+                        diff.getRevertible()))
                 .toList());
     }
 

@@ -11,6 +11,7 @@ import io.edgebid.api.DiffRequest;
 import io.edgebid.api.MoveRequest;
 import io.edgebid.api.NodeHealth;
 import io.edgebid.api.ProblemType;
+import io.edgebid.api.PromoteRequest;
 import io.edgebid.api.RecoveryAnswer;
 import io.edgebid.api.ShedRequest;
 import io.edgebid.api.TaskIds;
@@ -55,6 +56,13 @@ final class ApiRoutes {
     private void addTaskRoutes(Duration readTimeout) {
         router.addLeaderRoute(POST, "/v1/tasks", ApiRoutes::setSubmission);
         router.addLeaderRoute(PUT, "/v1/tasks/{id}", ApiRoutes::setPut);
+        router.addLeaderRoute(
+                POST, "/v1/tasks/{id}/revert", (request, call) -> call.setRevertTaskId(request.parseId()));
+        router.addLeaderRoute(
+                POST,
+                "/v1/promote",
+                (request, call) -> call.getPromoteTasksBuilder()
+                        .addAllTaskIds(request.parseBody(PromoteRequest.class).tasks()));
         // It changes nothing, but needs an operator's token: it would confirm a guess of a task's parameters.
         router.addLeaderRoute(
                 POST,
@@ -159,6 +167,13 @@ final class ApiRoutes {
                         "id must be that of the path or absent, got " + Json.toText(task.id()));
             }
             return ApiConversions.toSubmitTask(task);
+        }));
+        String revertible = request.parseQuery(List.of("revertible")).getOrDefault("revertible", "false");
+        call.getPutTaskBuilder().setRevertible(ApiRequest.validateInput(() -> switch (revertible) {
+            case "true" -> true;
+            case "false" -> false;
+            default ->
+                throw new IllegalArgumentException("revertible must be true or false, got " + Json.toText(revertible));
         }));
     }
 

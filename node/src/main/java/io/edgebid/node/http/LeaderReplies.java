@@ -4,6 +4,7 @@ import io.edgebid.api.Outcome;
 import io.edgebid.api.PlacementAnswer;
 import io.edgebid.api.Problem;
 import io.edgebid.api.ProblemType;
+import io.edgebid.api.PromoteAnswer;
 import io.edgebid.core.proto.ClientReply;
 import java.util.function.Function;
 
@@ -34,6 +35,7 @@ final class LeaderReplies {
             case TASK -> ApiConversions.toTaskStatus(reply.getTask());
             case SITE -> SiteConversions.toSiteStatus(reply.getSite());
             case DIFFS -> ApiConversions.toDiffAnswer(reply.getDiffs());
+            case PROMOTED_COUNT -> new PromoteAnswer(reply.getPromotedCount());
             case GUESTS -> SiteConversions.toGuestListing(reply.getGuests());
             case HOLDS -> SiteConversions.toHoldListing(reply.getHolds());
             case MACHINES -> SiteConversions.toMachineListing(reply.getMachines());

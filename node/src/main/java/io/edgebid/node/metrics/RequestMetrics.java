@@ -100,6 +100,7 @@ final class RequestMetrics implements ApiObserver {
     private static boolean isPlacement(ClientRequest request) {
         return request.hasSubmit()
                 || request.hasPutTask()
+                || request.hasRevertTaskId()
                 || request.hasOffloadTaskId()
                 || request.hasShedTaskCount()
                 || request.hasRecallTaskId();

@@ -6,6 +6,7 @@ import com.google.protobuf.Descriptors.EnumDescriptor;
 import com.google.protobuf.Message;
 import com.google.protobuf.ProtocolMessageEnum;
 import io.edgebid.api.ApiLimits;
+import io.edgebid.api.PromoteRequest;
 import io.edgebid.core.model.Checkpoints;
 import io.edgebid.core.model.Cutovers;
 import io.edgebid.core.model.Device;
@@ -169,6 +170,7 @@ final class FrameRules {
             entry(".machines", Site.MAX_MACHINE_COUNT),
             entry(".directory_nodes", Site.MAX_MACHINE_COUNT),
             entry("Committee.members", Site.MAX_MACHINE_COUNT),
+            entry("PromoteTasks.task_ids", PromoteRequest.MAX_TASK_COUNT),
             entry("ShedPlan.task_ids", ApiLimits.MAX_SHED_TASK_COUNT),
             entry(".locations", 16),
             entry("FailureLocation.slots", 32),
