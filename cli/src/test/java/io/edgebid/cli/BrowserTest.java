@@ -312,7 +312,8 @@ class BrowserTest {
                 browser.waitForText("#demo-message", "Choose a site");
                 assertThat(actionCount).hasValue(1);
             }
-            browser.waitForText("#notice", "run 'edgebid dashboard' again");
+            browser.waitForText("#notice", "run it again");
+            browser.waitForText("#dialog-notice", "does not answer");
             assertThat(browser.findElement("#demo button").isEnabled()).isFalse();
             try (var _ = site.startDashboard(port, Map.of())) {
                 browser.waitForText("#notice", "its URL has changed");
@@ -398,6 +399,7 @@ class BrowserTest {
             try (Dashboard dashboard =
                     DashboardCommand.startDashboard(directory.resolve("city"), transport, 0, actions.listActions())) {
                 browser.openPage(dashboard.getUrl());
+                restartByHand(manifest.nodes().getLast());
                 checkDemoActions(actions);
             }
         }
@@ -463,6 +465,19 @@ class BrowserTest {
         browser.pressKeys(Keys.ESCAPE, "/", "missing", Keys.ENTER);
         browser.waitForText("#dialog-body", "Cannot tell");
         assertThat(browser.getText("#dialog-body")).contains("1 site did not answer");
+    }
+
+    /** As a user may, with what cluster.json says about {@code node}. Closing the cluster stops the new process. */
+    private static void restartByHand(ClusterManifest.Node node) throws Exception {
+        ProcessHandle process = ProcessHandle.of(node.pid()).orElseThrow();
+        process.destroyForcibly();
+        process.onExit().get();
+        new ProcessBuilder(node.command())
+                .redirectErrorStream(true)
+                .redirectOutput(ProcessBuilder.Redirect.DISCARD)
+                .start();
+        browser.waitForText("#sites", "1 machine down");
+        browser.waitForText("#health", "2 of 2");
     }
 
     private static void checkDemoActions(DemoActions actions) throws Exception {

@@ -30,6 +30,8 @@ final class EventAggregator {
     /** The causes for which a client waits. The charts leave out what sites do by themselves. */
     private static final Set<String> REQUEST_CAUSES = Set.of(SUBMISSION_CAUSE, "offload", "recall", "update");
 
+    private static final Set<EventType> STOP_TYPES = Set.of(EventType.HANDED_OVER, EventType.FAILED, EventType.PENDING);
+
     /** What a task's later events do not repeat. */
     private static final class TaskProgress {
         @Nullable
@@ -47,9 +49,13 @@ final class EventAggregator {
 
         boolean preparing;
 
-        /** When a move stopped the task, if it was ready. */
+        /** When a move or a fault stopped the task, if it was ready. */
         @Nullable
         Long stopMs;
+
+        /** When its origin lost contact with the host of the ready task, which may still be working. */
+        @Nullable
+        Long unreachableMs;
     }
 
     private final PeriodStatistics statistics = new PeriodStatistics();
@@ -146,16 +152,25 @@ final class EventAggregator {
                 && event.delay() == null
                 && event.move() != null
                 && event.move().fromSite() != null;
-        if (progress.ready && (stoppedByPlacement || event.type() == EventType.HANDED_OVER)) {
+        if (progress.ready && (stoppedByPlacement || STOP_TYPES.contains(event.type()))) {
             progress.stopMs = originTimeMs;
             progress.ready = false;
         }
         switch (event.type()) {
-            case STARTED, HOST_UNREACHABLE -> {
+            case HOST_UNREACHABLE -> {
+                progress.unreachableMs = progress.ready ? Long.valueOf(originTimeMs) : progress.unreachableMs;
                 progress.lastSite = event.site();
                 progress.ready = false;
             }
-            case NOT_READY, FAILED, PENDING -> progress.ready = false;
+            case HOST_REACHABLE -> progress.unreachableMs = null;
+            case STARTED -> {
+                // A new execution shows that the unreachable one has ended.
+                progress.stopMs = progress.stopMs == null ? progress.unreachableMs : progress.stopMs;
+                progress.unreachableMs = null;
+                progress.lastSite = event.site();
+                progress.ready = false;
+            }
+            case NOT_READY -> progress.ready = false;
             case READY -> {
                 if (progress.stopMs != null) {
                     long gapMs = Math.max(0, originTimeMs - progress.stopMs);

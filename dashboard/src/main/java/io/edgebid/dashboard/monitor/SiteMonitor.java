@@ -116,9 +116,18 @@ final class SiteMonitor implements AutoCloseable {
             error = null;
             ensureSubscription();
         } else {
-            error = new SiteError(isProblem(failure, ProblemType.UNAUTHORIZED), String.valueOf(failure.getMessage()));
+            error = new SiteError(isProblem(failure, ProblemType.UNAUTHORIZED), describeFailure(failure));
             nextPollNanos = System.nanoTime() + FAILURE_BACKOFF_NANOS;
         }
+    }
+
+    /** A node's advice to retry a request is meant for its clients. */
+    static String describeFailure(Throwable failure) {
+        String message = String.valueOf(failure.getMessage());
+        return isProblem(failure, ProblemType.UNAVAILABLE)
+                ? message.replaceFirst("; retry .*", "")
+                        + ". Check that a majority of the site's voters runs and can be reached."
+                : message;
     }
 
     synchronized SiteView createView() {

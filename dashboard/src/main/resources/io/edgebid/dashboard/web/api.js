@@ -53,5 +53,5 @@ export const isUrlExpired = (error) => error instanceof ResponseError && error.s
 export function describeError(error) {
   if (isUrlExpired(error)) return "The dashboard was restarted, and its URL has changed. Open the one that it printed.";
   if (error instanceof ResponseError) return error.message;
-  return "The dashboard server does not answer. Check your SSH tunnel, or run 'edgebid dashboard' again and open its new URL.";
+  return "The dashboard server does not answer. Check any SSH tunnel. If the command that served this page has ended, run it again and open its new URL.";
 }

@@ -87,6 +87,9 @@ const showConnection = (isConnected, notice) => {
   updateChildren(getElement("connection"), isConnected ? "● Live" : "✕ Disconnected");
   setAttributes(getElement("notice"), { class: `banner ${isConnected ? "warning" : "critical"}` }).hidden = !notice;
   updateChildren(getElement("notice"), notice);
+  // A dialog covers the page's notice, and its own request has a longer timeout.
+  getElement("dialog-notice").hidden = isConnected;
+  updateChildren(getElement("dialog-notice"), isConnected ? "" : notice);
 };
 
 async function refreshCity() {

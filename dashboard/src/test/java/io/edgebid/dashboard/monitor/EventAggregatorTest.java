@@ -117,6 +117,23 @@ class EventAggregatorTest {
     }
 
     @Test
+    void countsTheGapOfALostTaskButNotOfAHostThatWasOnlyUnreachable() {
+        eventTimeMs -= 10_000;
+        recordEvent("a", EventType.HOST_UNREACHABLE, "lost", "b", null, null, null);
+        recordEvent("a", EventType.HOST_UNREACHABLE, "kept", "c", null, null, null);
+        recordEvent("a", EventType.FAILED, "failed", "a", null, null, null);
+        eventTimeMs += 4_000;
+        recordEvent("a", EventType.HOST_REACHABLE, "kept", "c", null, null, null);
+        recordPlacement("a", "lost", "recovery", "c");
+        for (String task : List.of("lost", "kept", "failed")) {
+            recordStart("a", task, null);
+            recordEvent("a", EventType.READY, task, "c", null, null, null);
+        }
+
+        assertThat(createFeed(ALL).activity().serviceGapMs()).isEqualTo(new Percentiles(2, 4_000, 4_000, 4_000));
+    }
+
+    @Test
     void followsAPreparedMoveToItsServiceGap() {
         eventTimeMs -= 10_000;
         fromSite = "a";

@@ -2,12 +2,22 @@ package io.edgebid.dashboard.monitor;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.edgebid.api.ApiException;
 import io.edgebid.api.MachineListing.Machine;
+import io.edgebid.api.ProblemType;
 import io.edgebid.api.SiteStatus.Amounts;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class SiteMonitorTest {
+    @Test
+    void advisesTheOperatorAboutASiteWithoutALeader() {
+        var problem = ProblemType.UNAVAILABLE.createProblem("no leader answered; retry with the same idempotency key");
+
+        assertThat(SiteMonitor.describeFailure(new ApiException(problem)))
+                .startsWith("no leader answered. Check that a majority");
+    }
+
     @Test
     void countsNoQuarantinedCapacityAsFree() {
         List<Machine> machines = List.of(

@@ -106,6 +106,26 @@ public final class Cluster implements FaultControl, AutoCloseable {
         }
     }
 
+    /** Kills {@code node} whoever started its process, in a city whose user may kill and restart nodes too. */
+    public void killAnyProcess(NodeId node) throws IOException, InterruptedException {
+        processes.remove(node);
+        NodeProcesses.killProcesses(findProcesses(node));
+    }
+
+    /** Starts {@code node}, unless the user already has. */
+    public void startIfStopped(NodeId node) throws IOException {
+        if (findProcesses(node).isEmpty()) {
+            startNode(node);
+        }
+    }
+
+    private List<ProcessHandle> findProcesses(NodeId node) {
+        return NodeProcesses.findProcesses(directory).entrySet().stream()
+                .filter(process -> process.getValue().equals(directory.getConfigFile(node)))
+                .map(Map.Entry::getKey)
+                .toList();
+    }
+
     /** Each node is paused meanwhile, so that its copy is crash-consistent. */
     @Override
     public void saveDisks(List<NodeId> nodes) throws IOException, InterruptedException {

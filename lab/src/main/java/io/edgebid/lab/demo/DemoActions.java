@@ -7,9 +7,8 @@ import io.edgebid.client.ClientTransport;
 import io.edgebid.client.SiteClient;
 import io.edgebid.core.model.NodeId;
 import io.edgebid.dashboard.web.SiteAction;
+import io.edgebid.lab.cluster.Cluster;
 import io.edgebid.lab.cluster.ClusterManifest;
-import io.edgebid.lab.cluster.FaultControl;
-import io.edgebid.lab.replay.ReplayTarget.ProcessFault;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -29,15 +28,15 @@ public final class DemoActions {
     private static final int TASK_PRIORITY = 7;
     private static final int[] LATENCY_LIMITS_MS = {20, 35, 50, 80, 150};
 
-    private final FaultControl faultControl;
+    private final Cluster cluster;
     private final Map<String, SiteClient> clientsBySite = new HashMap<>();
     private final List<NodeId> killedNodes = new ArrayList<>();
     private boolean enabled;
     private int burstCount;
     private long burstEndNanos = System.nanoTime();
 
-    public DemoActions(FaultControl faultControl, ClusterManifest manifest, ClientTransport transport) {
-        this.faultControl = faultControl;
+    public DemoActions(Cluster cluster, ClusterManifest manifest, ClientTransport transport) {
+        this.cluster = cluster;
         manifest.listSiteAccess()
                 .forEach(access -> clientsBySite.put(access.site(), new SiteClient(transport, access)));
     }
@@ -141,14 +140,16 @@ public final class DemoActions {
 
     private String killLeader(String site) throws IOException, InterruptedException {
         NodeId leader = new NodeId(site, fetchStatus(site).leader());
-        faultControl.applyProcessFault(ProcessFault.KILL, List.of(leader));
+        cluster.killAnyProcess(leader);
         killedNodes.add(leader);
         return "Killed node %d of %s, which ran a third of the site's machines.".formatted(leader.index(), site);
     }
 
-    private String restartNodes(String site) throws IOException, InterruptedException {
+    private String restartNodes(String site) throws IOException {
         List<NodeId> nodes = listKilledNodes(site);
-        faultControl.applyProcessFault(ProcessFault.RESTART_INTACT, nodes);
+        for (NodeId node : nodes) {
+            cluster.startIfStopped(node);
+        }
         killedNodes.removeAll(nodes);
         return "Restarted the killed nodes of " + site + ".";
     }
