@@ -24,8 +24,18 @@ final class RemoteCluster implements FaultControl, AutoCloseable {
     private final ClientTransport transport = ClientTransport.createWithoutWarmUp(1);
     private final Map<String, Host> hostsByName = new TreeMap<>();
 
-    /** {@code client} reaches one of the host's nodes, which fail together. */
-    private record Host(List<NodeId> nodes, SiteClient client) {}
+    /** {@code clients} has one for each of {@code nodes}. */
+    private record Host(List<NodeId> nodes, List<SiteClient> clients) {
+        /** Returns the first client whose node answers, or else the last. */
+        SiteClient findLiveClient() {
+            return clients.stream()
+                    .filter(client -> client.getNode()
+                            .handle((_, failure) -> failure == null)
+                            .join())
+                    .findFirst()
+                    .orElse(clients.getLast());
+        }
+    }
 
     RemoteCluster(ClusterManifest manifest) {
         Map<NodeId, SiteClient> clients = manifest.createNodeClients(transport);
@@ -34,7 +44,13 @@ final class RemoteCluster implements FaultControl, AutoCloseable {
                 .forEach((name, nodes) -> {
                     List<NodeId> ids =
                             nodes.stream().map(ClusterManifest.Node::toNodeId).toList();
-                    hostsByName.put(name, new Host(ids, requireNonNull(clients.get(ids.getFirst()))));
+                    hostsByName.put(
+                            name,
+                            new Host(
+                                    ids,
+                                    ids.stream()
+                                            .map(id -> requireNonNull(clients.get(id)))
+                                            .toList()));
                 });
     }
 
@@ -56,7 +72,7 @@ final class RemoteCluster implements FaultControl, AutoCloseable {
 
     HostClock measureClock(String name) {
         Host host = requireNonNull(hostsByName.get(name));
-        return HostClock.measureOffset(name, host.nodes(), host.client());
+        return HostClock.measureOffset(name, host.nodes(), host.findLiveClient());
     }
 
     /** A scenario that passes {@link #checkScenario} has no disk to save. */
@@ -71,7 +87,7 @@ final class RemoteCluster implements FaultControl, AutoCloseable {
     @Override
     public void applyLinkFaults(LinkFaults faults) {
         CompletableFuture.allOf(hostsByName.values().stream()
-                        .map(host -> host.client().post("/v1/emulation", faults, LinkFaults.class))
+                        .map(host -> host.clients().getFirst().post("/v1/emulation", faults, LinkFaults.class))
                         .toArray(CompletableFuture<?>[]::new))
                 .join();
     }

@@ -12,6 +12,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -144,7 +145,11 @@ public final class ClusterLauncher {
         try {
             List<ClusterManifest.Node> entries = new ArrayList<>();
             Map<NodeId, Long> pids = new HashMap<>();
-            for (ClusterManifest.Node entry : manifest.nodes()) {
+            // A batch waits for its slowest node, and the voters' connections take longest to open.
+            List<ClusterManifest.Node> votersFirst = manifest.nodes().stream()
+                    .sorted(Comparator.comparing(entry -> !jvms.isVoter(entry.toNodeId())))
+                    .toList();
+            for (ClusterManifest.Node entry : votersFirst) {
                 NodeId node = entry.toNodeId();
                 Long runningPid = runningPids.get(directory.getConfigFile(node));
                 long pid = runningPid != null ? runningPid : cluster.startNode(node);
@@ -163,6 +168,10 @@ public final class ClusterLauncher {
                     progress.accept(entries.size() + " of " + manifest.nodes().size() + " nodes live");
                 }
             }
+            List<NodeId> order = manifest.nodes().stream()
+                    .map(ClusterManifest.Node::toNodeId)
+                    .toList();
+            entries.sort(Comparator.comparingInt(entry -> order.indexOf(entry.toNodeId())));
             new ClusterManifest(manifest.token(), entries, manifest.authority()).write(directory.root());
             ReadinessMonitor.waitUntilReached(stage, manifest, pids, cluster::checkNodesAlive, progress);
             return cluster;

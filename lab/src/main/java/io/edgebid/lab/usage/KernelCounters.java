@@ -3,6 +3,7 @@ package io.edgebid.lab.usage;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import java.io.IOException;
+import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
@@ -13,6 +14,8 @@ import java.util.Map;
 final class KernelCounters {
     private static final Path THREAD_LINK = Path.of("/proc/thread-self");
     private static final String ALLOWED_CORES_KEY = "Cpus_allowed_list:";
+
+    private static final int MAX_SCHEDSTAT_BYTES = 64;
 
     // The columns of a core's line in /proc/stat, after its name.
     private static final int IDLE_COLUMN = 3;
@@ -33,9 +36,14 @@ final class KernelCounters {
         return THREAD_LINK.toRealPath().resolve("schedstat");
     }
 
-    static ThreadTimes readThreadTimes(Path threadFile) throws IOException {
-        long[] values = parseNumbers(Files.readString(threadFile, US_ASCII));
-        return new ThreadTimes(values[0], values[1]);
+    /** Every node calls it often, so the file stays open. */
+    static ThreadTimes readThreadTimes(RandomAccessFile threadFile) throws IOException {
+        byte[] buffer = new byte[MAX_SCHEDSTAT_BYTES];
+        threadFile.seek(0);
+        String line = new String(buffer, 0, threadFile.read(buffer), US_ASCII);
+        int firstEnd = line.indexOf(' ');
+        return new ThreadTimes(
+                Long.parseLong(line, 0, firstEnd, 10), Long.parseLong(line, firstEnd + 1, line.lastIndexOf(' '), 10));
     }
 
     static BitSet readAllowedCores() throws IOException {

@@ -13,6 +13,7 @@ import io.edgebid.node.transport.SendCounters;
 import java.io.FileOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.io.RandomAccessFile;
 import java.io.UncheckedIOException;
 import java.lang.management.GarbageCollectorMXBean;
 import java.lang.management.ManagementFactory;
@@ -69,7 +70,12 @@ public final class UsageSampler {
                         previous.interrupt();
                         previous.join();
                     }
-                    new Sampling(plan, sendCounters, statusReader, apiFile).writeSamples();
+                    Path loopFile = CompletableFuture.supplyAsync(UsageSampler::findThreadFile, loop::execute)
+                            .join();
+                    try (var api = new RandomAccessFile(apiFile.toFile(), "r");
+                            var events = new RandomAccessFile(loopFile.toFile(), "r")) {
+                        new Sampling(plan, sendCounters, statusReader, api, events).writeSamples();
+                    }
                 } catch (InterruptedException _) {
                     // A later plan has replaced this one.
                 } catch (IOException e) {
@@ -92,8 +98,8 @@ public final class UsageSampler {
         private final SamplingPlan plan;
         private final SendCounters sendCounters;
         private final Supplier<NodeStatus> statusReader;
-        private final Path apiFile;
-        private final Path loopFile;
+        private final RandomAccessFile apiFile;
+        private final RandomAccessFile loopFile;
         private final BitSet cores = KernelCounters.readAllowedCores();
         private final OperatingSystemMXBean system = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
         /** Concurrent collectors report their cycles, which pause nothing, in beans of their own. */
@@ -101,14 +107,18 @@ public final class UsageSampler {
                 .filter(collector -> !collector.getName().endsWith("Cycles"))
                 .toList();
 
-        Sampling(SamplingPlan plan, SendCounters sendCounters, Supplier<NodeStatus> statusReader, Path apiFile)
+        Sampling(
+                SamplingPlan plan,
+                SendCounters sendCounters,
+                Supplier<NodeStatus> statusReader,
+                RandomAccessFile apiFile,
+                RandomAccessFile loopFile)
                 throws IOException {
             this.plan = plan;
             this.sendCounters = sendCounters;
             this.statusReader = statusReader;
             this.apiFile = apiFile;
-            loopFile = CompletableFuture.supplyAsync(UsageSampler::findThreadFile, loop::execute)
-                    .join();
+            this.loopFile = loopFile;
         }
 
         void writeSamples() throws IOException, InterruptedException {
@@ -120,7 +130,8 @@ public final class UsageSampler {
                         elapsedMs = (unixMicros.getAsLong() - startUs) / 1_000) {
                     loop.execute(() -> status = statusReader.get());
                     output.write(formatLine(takeSample()));
-                    Thread.sleep(elapsedMs < plan.burstMs() ? plan.intervalMs() : SamplingPlan.MAX_INTERVAL_MS);
+                    NodeStatus current = status;
+                    Thread.sleep(plan.computeIntervalMs(elapsedMs, current == null || current.voter()));
                 }
             }
         }
