@@ -1,0 +1,70 @@
+# Where the time goes
+
+One table for each big change, oldest first. `bench` writes each as `profile.md`; [the last section](#how-bench-measures) says how, and why that way.
+
+## Release 0.5.0 at full size, without state
+
+Commit c04883c0, measured by a model with a prototype of the profile, once for each scenario. Every machine had its own process, on 40 shared
+virtual hosts of 8 cores and a driver, with default settings, TLS and 100 s of idle time. Their network adds about 3 ms to every round trip.
+No run had a violation. The hosts are noisy, so only large differences count.
+
+`stadium` offloads from 20 of 120 sites over 10 s. `herding` does so from 40 sites in 200 ms, around one large empty site.
+`stadium-x10` has ten times the tasks and requests of `stadium`.
+
+| | `stadium` | `herding` | `stadium-x10` |
+|---|---|---|---|
+| Processes | 2,892 | 3,034 | 2,893 |
+| Running tasks; requests | 15,375; 3,000 | 15,525; 3,000 | 152,288; 30,000 |
+| Placed share | 99.8% | 100% | **89.3%** |
+| Wait p50; p99; maximum, ms | 116; **199**; 907 | 149; **222**; 261 | 163; **519**; 1,173 |
+| Limit of the p99, ms | 97 | 81 | 87 |
+| Radius, ms | 35 | 27 | 30 |
+| Round trip to the winner p50; p99, ms | 40; 47 | 39; 69 | 40; 46 |
+| Service gap p99, ms | 64 | 88 | 143 |
+
+The radius is the round trip within which a maximum flow fits 99% of the requested slots. The limit adds up two round trips at that radius,
+one between client and origin, two between leaders and workers, and three commits, each a local round trip and a sync of 1 ms.
+
+| Phase, ms | `stadium` | `herding` | `stadium-x10` |
+|---|---|---|---|
+| Since its request, p50; p99: winner's hold | 29; 64 | 36; 96 | 38; 341 |
+| Source stopped, which for a chat follows its preparation | 57; 927 | 68; 928 | 74; 644 |
+| Winner's commit | 85; 154 | 107; 171 | 110; 440 |
+| Started | 89; 914 | 116; 971 | 126; 663 |
+| Since the first request, half of the origins; 90%; the last: answered | 9,588; 9,957; 10,014 | 333; 369; 406 | 9,998; 10,212; 10,375 |
+| Started | 9,766; 10,916; 16,203 | 1,070; 3,203; 9,167 | 10,140; 10,311; 10,879 |
+
+The next table covers the time until 90% of the requests were answered, in percent. The first three figures are the event loop's: on a core;
+waiting for one; idle or paused. The fourth is the log thread's time in syncs. The prototype missed the socket writes in these runs, so
+sending is part of the first figure. A profile on one host gave TLS and Netty 13% of an origin's leader, and 31% of a winner's.
+
+| | `stadium` | `herding` | `stadium-x10` |
+|---|---|---|---|
+| Leader of the busiest origin | 23; 0; 77; 9 | 64; 2; 33; 16 | 53; 7; 40; 17 |
+| Origins' leaders | 18; 0; 82; 4 | 43; 7; 50; 12 | 45; 5; 49; 13 |
+| Winners' leaders | 9; 1; 91; 1 | 26; 4; 70; 9 | 17; 2; 82; 5 |
+| Followers | 3; 0; 97; 2 | 7; 1; 92; 9 | 6; 1; 93; 6 |
+
+- **Most of the time is waiting**, for four one-way trips between sites and four commits, one after another. So coordination has to change, more than the code's speed.
+  The 602 ms that `herding` takes on one host of 32 cores measure that host.
+- **The last were last because of one slow host.** Its hypervisor took half of its processor time, and its syncs took 12 to 17 ms. The site that it led won 11 of the
+  30 slowest requests of `stadium`. In `stadium-x10`, its site was the origin of 111 of the 300 slowest. Each site had two healthy followers, yet kept its leader, and origins went on choosing it.
+- **The client's throttle cost most of the placed share.** It refused 2,607 requests after 500 ms each without sending them, although the two origins that lost most were never over 70% busy
+  for a second. Sites refused another 590 for capacity or latency; we suspect the added 3 ms, but did not test that.
+- **Some of a leader's work is unexplained.** One was 44% busy in a second with 52 requests, where no idle leader exceeded 18%.
+- In `herding` and `stadium-x10`, the median winner was about 10 ms beyond the radius.
+
+## How `bench` measures
+
+| Option | Outcome |
+|---|---|
+| A sampler process on each host, and a preloaded C library that times syncs and socket writes | The prototype. It needs a compiler and a second command on each host, guesses the leader from its load, and cannot see the delay of an emulated disk |
+| Only the kernel's counters | Not built: they tell neither sending from computing, nor bytes for other sites from bytes for followers |
+| Sampling for as long as a node runs | Not built: at 50 ms, 2,900 nodes would write 3.5 million lines for each idle minute |
+| **A thread in each node, started by the driver** | Chosen. The samples are part of the run record, so they are fetched and corrected for each host's clock like the rest |
+
+A node takes about 40 samples while the events last, at least 50 ms apart, and one a second afterwards. Intervals are interpolated,
+so a cause that is given for one request is that of the 50 to 1,000 ms around it. A node that a fault restarts is not sampled again.
+
+The event loop's times are the scheduler's own (`schedstat`). Sends, writes and syncs are timed where they happen, with two clock readings each.
+The first plan that a node gets loads the sampler's code, so the driver sends the plan twice, and starts the clock after the second.
