@@ -119,6 +119,7 @@ def run_task(assignment):
         time.sleep(STEP_PERIOD_S)
     if final_size > MAX_INLINE_BYTES:
         print_report("checkpoint " + encode_state(task, count, time_us, final_size))
+    print_report("stopped")
 
 
 if __name__ == "__main__":

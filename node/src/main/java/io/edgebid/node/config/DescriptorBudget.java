@@ -12,8 +12,8 @@ public record DescriptorBudget(long descriptorLimit) {
     /** Linux's default hard limit. The JVM raises its soft limit to the hard one. */
     private static final int MIN_LIMIT = 4096;
 
-    /** Three pipes, a pidfd, a probe's socket and one read of /proc. */
-    private static final int DESCRIPTORS_PER_PROCESS = 6;
+    /** Three pipes, a pidfd, a probe's socket, and the control socket with its directory and three connections. */
+    private static final int DESCRIPTORS_PER_PROCESS = 10;
 
     private static final int MAX_PROCESS_COUNT = ProcessExecutorConfig.MAX_EXECUTION_COUNT;
     private static final int MAX_CONNECTION_COUNT = 16_384;

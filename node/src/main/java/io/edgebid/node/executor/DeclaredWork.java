@@ -2,6 +2,7 @@ package io.edgebid.node.executor;
 
 import static io.edgebid.api.ApiLimits.checkRange;
 
+import io.edgebid.node.executor.resource.StartException;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;

@@ -10,6 +10,29 @@ import io.edgebid.core.worker.TaskExecutor;
 import io.edgebid.node.config.ProcessExecutorConfig;
 import io.edgebid.node.config.ProcessExecutorConfig.Model;
 import io.edgebid.node.config.ProcessExecutorConfig.Server;
+import io.edgebid.node.executor.command.ProcessContext;
+import io.edgebid.node.executor.command.TaskLaunch;
+import io.edgebid.node.executor.command.TaskProcess;
+import io.edgebid.node.executor.control.ControlSelector;
+import io.edgebid.node.executor.driver.SandboxDriver;
+import io.edgebid.node.executor.driver.TaskDriver;
+import io.edgebid.node.executor.driver.TaskHandle;
+import io.edgebid.node.executor.fencing.LeaseDeadline;
+import io.edgebid.node.executor.fencing.Watchdog;
+import io.edgebid.node.executor.health.HealthMonitor;
+import io.edgebid.node.executor.health.TcpPorts;
+import io.edgebid.node.executor.resource.FailedStart;
+import io.edgebid.node.executor.resource.LaunchQueue;
+import io.edgebid.node.executor.resource.PendingReleases;
+import io.edgebid.node.executor.resource.ProcessResources;
+import io.edgebid.node.executor.resource.SlotAllocator;
+import io.edgebid.node.executor.resource.StartException;
+import io.edgebid.node.executor.resource.TaskHost;
+import io.edgebid.node.executor.sandbox.HostRequirements;
+import io.edgebid.node.executor.sandbox.TaskFileSystem;
+import io.edgebid.node.executor.sandbox.TaskUser;
+import io.edgebid.node.executor.server.ModelServers;
+import io.edgebid.node.executor.server.ServerTask;
 import io.edgebid.node.platform.EventLoop;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -78,12 +101,22 @@ public final class ProcessExecutor implements TaskExecutor, AutoCloseable {
                 requireNonNullElse(config.firstPort(), ProcessExecutorConfig.DEFAULT_FIRST_PORT),
                 requireNonNullElse(config.lastPort(), ProcessExecutorConfig.DEFAULT_LAST_PORT));
         resources.updateForeignPorts(TcpPorts.readListening());
-        this.context = new ProcessContext(watchdog, monitor, host, fileSystem, loop, config.getStopTimeoutMs());
+        this.context = new ProcessContext(
+                watchdog,
+                monitor,
+                host,
+                fileSystem,
+                new SandboxDriver(fileSystem),
+                new LaunchQueue(Runtime.getRuntime().availableProcessors(), loop::execute, loop::nanoTime),
+                new ControlSelector(),
+                loop,
+                config.getStopTimeoutMs());
         this.servers = new ModelServers(context, models::get, resources, releases);
         HostRequirements requirements = new HostRequirements(Path.of("/"));
         try {
             watchdog.start();
             checkSandbox();
+            context.selector().start();
         } catch (IOException | InterruptedException e) {
             close();
             throw new IOException(
@@ -191,19 +224,21 @@ public final class ProcessExecutor implements TaskExecutor, AutoCloseable {
     public void close() {
         monitor.close();
         watchdog.close();
+        context.selector().close();
         fileSystem.close();
     }
 
     private void checkSandbox() throws IOException, InterruptedException {
-        Process process = fileSystem.startProcess(watchdog.armTimer(), List.of("/bin/sh", "-c", ":"), Map.of(), 0);
+        TaskHandle task = context.driver()
+                .startTask(watchdog.armTimer(), new TaskDriver.TaskConfig(List.of("/bin/sh", "-c", ":"), Map.of(), 0));
         try {
-            Namespaces.releaseCommand(process.getOutputStream());
-        } catch (IOException _) {
-            // The sandbox has exited, and its errors say why.
-        }
-        String errors = new String(process.getErrorStream().readAllBytes(), StandardCharsets.UTF_8);
-        if (process.waitFor() != 0) {
-            throw new IOException(errors.strip());
+            task.releaseTask();
+            String errors = new String(task.getStandardError().readAllBytes(), StandardCharsets.UTF_8);
+            if (task.waitForTask().join() != 0) {
+                throw new IOException(errors.strip());
+            }
+        } finally {
+            task.destroyTask();
         }
     }
 

@@ -7,6 +7,8 @@ import io.edgebid.core.worker.ModelStore;
 import io.edgebid.core.worker.PreparedExecution;
 import io.edgebid.core.worker.TaskExecutor;
 import io.edgebid.node.executor.FaultInjector.Fault;
+import io.edgebid.node.executor.resource.SlotAllocator;
+import io.edgebid.node.executor.resource.StartException;
 import io.edgebid.node.platform.EventLoop;
 import java.util.HashMap;
 import java.util.List;

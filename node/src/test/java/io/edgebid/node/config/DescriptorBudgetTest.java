@@ -9,7 +9,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 class DescriptorBudgetTest {
     @ParameterizedTest
-    @CsvSource({"4096, 170, 1028", "8192, 500, 3144", "65536, 500, 16384"})
+    @CsvSource({"4096, 102, 1028", "12048, 500, 5000", "65536, 500, 16384"})
     void reservesDescriptorsForTheLogAndThePeers(long limit, int processCount, int connectionCount) {
         DescriptorBudget budget = new DescriptorBudget(limit);
 

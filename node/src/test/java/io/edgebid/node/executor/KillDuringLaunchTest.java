@@ -9,6 +9,19 @@ import io.edgebid.core.model.Timing;
 import io.edgebid.core.proto.Assignment;
 import io.edgebid.node.config.Placeholders;
 import io.edgebid.node.config.ProcessExecutorConfig;
+import io.edgebid.node.executor.command.CommandProcess;
+import io.edgebid.node.executor.command.ProcessContext;
+import io.edgebid.node.executor.command.TaskLaunch;
+import io.edgebid.node.executor.command.TaskProcess;
+import io.edgebid.node.executor.control.ControlSelector;
+import io.edgebid.node.executor.control.ProcessOutput;
+import io.edgebid.node.executor.driver.SandboxDriver;
+import io.edgebid.node.executor.fencing.Watchdog;
+import io.edgebid.node.executor.health.HealthMonitor;
+import io.edgebid.node.executor.resource.LaunchQueue;
+import io.edgebid.node.executor.resource.ProcessResources;
+import io.edgebid.node.executor.resource.TaskHost;
+import io.edgebid.node.executor.sandbox.TaskFileSystem;
 import io.edgebid.node.transport.NettyEventLoop;
 import io.edgebid.testing.Prerequisites;
 import java.io.OutputStream;
@@ -38,20 +51,22 @@ class KillDuringLaunchTest {
                 ProcessExecutorConfig.class,
                 "config");
         CompletableFuture<Boolean> launchMayContinue = new CompletableFuture<>();
+        CompletableFuture<Boolean> launchBegun = new CompletableFuture<>();
         // The launching thread asks this first.
         CompletableFuture<Boolean> memoryFree = new CompletableFuture<>() {
             @Override
             public boolean isDone() {
+                launchBegun.complete(true);
                 return launchMayContinue.join();
             }
         };
+        memoryFree.complete(true);
         try (NettyEventLoop loop = new NettyEventLoop(Throwable::printStackTrace);
                 Watchdog watchdog = new Watchdog(loop::nanoTime);
                 TaskFileSystem fileSystem = new TaskFileSystem(config, directory, List.of())) {
             watchdog.start();
             long namespacePid = watchdog.armTimer();
-            ProcessContext context = new ProcessContext(
-                    watchdog, new HealthMonitor(), new TaskHost("127.0.0.1"), fileSystem, loop, 1000);
+            ProcessContext context = createContext(watchdog, fileSystem, loop);
             TaskLaunch launch = new TaskLaunch(
                     Assignment.getDefaultInstance(),
                     config.models().get("guest"),
@@ -61,6 +76,7 @@ class KillDuringLaunchTest {
             CompletableFuture<Boolean> end = new CompletableFuture<>();
             task.start(loop.nanoTime() + Timing.fromMillis(1500), () -> end.complete(true));
 
+            launchBegun.join();
             task.kill();
             Thread.sleep(2000);
             launchMayContinue.complete(true);
@@ -90,7 +106,7 @@ class KillDuringLaunchTest {
 
             // As if the thread got no processor.
             @Override
-            public void onStopping() {
+            public void onStopping(CompletableFuture<Integer> exitStatus) {
                 threadMayContinue.join();
             }
 
@@ -101,8 +117,7 @@ class KillDuringLaunchTest {
                 Watchdog watchdog = new Watchdog(loop::nanoTime);
                 TaskFileSystem fileSystem = new TaskFileSystem(config, directory, List.of(directory))) {
             watchdog.start();
-            ProcessContext context = new ProcessContext(
-                    watchdog, new HealthMonitor(), new TaskHost("127.0.0.1"), fileSystem, loop, 1000);
+            ProcessContext context = createContext(watchdog, fileSystem, loop);
             ProcessExecutorConfig.Model guest = config.models().get("guest");
             CommandProcess process = new CommandProcess(
                     context,
@@ -110,7 +125,7 @@ class KillDuringLaunchTest {
                     0,
                     new Placeholders("127.0.0.1", 1, List.of(), List.of(), 1),
                     new ProcessOutput(context.createSecrets(guest), _ -> {}));
-            process.start(listener, _ -> {});
+            process.start(0, listener, _ -> {});
             ready.join();
 
             process.kill();
@@ -121,5 +136,19 @@ class KillDuringLaunchTest {
                 threadMayContinue.complete(true);
             }
         }
+    }
+
+    private static ProcessContext createContext(Watchdog watchdog, TaskFileSystem fileSystem, NettyEventLoop loop)
+            throws Exception {
+        return new ProcessContext(
+                watchdog,
+                new HealthMonitor(),
+                new TaskHost("127.0.0.1"),
+                fileSystem,
+                new SandboxDriver(fileSystem),
+                new LaunchQueue(1, loop::execute, loop::nanoTime),
+                new ControlSelector(),
+                loop,
+                1000);
     }
 }

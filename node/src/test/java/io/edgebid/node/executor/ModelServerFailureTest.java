@@ -13,6 +13,7 @@ import io.edgebid.core.model.Timing;
 import io.edgebid.core.proto.Checkpoint;
 import io.edgebid.core.proto.ExecutionStatus;
 import io.edgebid.core.worker.PreparedExecution;
+import io.edgebid.node.executor.server.ServerTask;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;

@@ -6,6 +6,7 @@ import io.edgebid.core.proto.Checkpoint;
 import io.edgebid.core.proto.ModelSpec;
 import io.edgebid.core.worker.ModelStore;
 import io.edgebid.core.worker.PreparedExecution;
+import io.edgebid.node.executor.health.HealthMonitor;
 import io.edgebid.testing.Prerequisites;
 import java.io.IOException;
 import java.io.InputStream;

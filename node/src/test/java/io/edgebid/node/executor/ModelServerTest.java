@@ -18,6 +18,8 @@ import io.edgebid.core.worker.ModelStore;
 import io.edgebid.core.worker.PreparedExecution;
 import io.edgebid.core.worker.TaskExecutor.Execution;
 import io.edgebid.node.config.SecretFiles;
+import io.edgebid.node.executor.health.HealthMonitor;
+import io.edgebid.node.executor.health.PortHealth;
 import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -84,7 +84,7 @@ class ProcessExecutorTest {
                         "\"checkpoint\":\"41\"");
         assertThat(Files.readAllLines(directory.resolve("environment")))
                 .contains("DEVICES=0,1")
-                .allMatch(line -> line.matches("(DEVICES|PATH|PWD|SHLVL|_)=.*"));
+                .allMatch(line -> line.matches("(DEVICES|EDGEBID_SOCKET|PATH|PWD|SHLVL|_)=.*"));
     }
 
     @Test

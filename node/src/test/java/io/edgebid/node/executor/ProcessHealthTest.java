@@ -12,6 +12,7 @@ import static org.assertj.core.api.Assertions.assertThatIOException;
 import com.sun.net.httpserver.HttpServer;
 import io.edgebid.core.proto.ExecutionStatus;
 import io.edgebid.node.executor.ProcessWorker.Task;
+import io.edgebid.node.executor.sandbox.Namespaces;
 import io.edgebid.testing.Prerequisites;
 import java.io.IOException;
 import java.net.InetAddress;

@@ -8,6 +8,11 @@ import io.edgebid.api.json.Json;
 import io.edgebid.core.proto.Assignment;
 import io.edgebid.node.config.ProcessExecutorConfig;
 import io.edgebid.node.config.SecretFiles;
+import io.edgebid.node.executor.fencing.Watchdog;
+import io.edgebid.node.executor.sandbox.Namespaces;
+import io.edgebid.node.executor.sandbox.PrivateStorage;
+import io.edgebid.node.executor.sandbox.TaskFileSystem;
+import io.edgebid.node.executor.sandbox.TaskUser;
 import io.edgebid.testing.Prerequisites;
 import java.io.File;
 import java.io.IOException;
@@ -268,6 +273,7 @@ class ProcessIsolationTest {
             watchdog.start();
             Process task = fileSystem.startProcess(
                     watchdog.armTimer(), createShellCommand("echo started; read -r _; cat vault/key"), Map.of(), 0);
+            Namespaces.waitForSandbox(task);
             Namespaces.releaseCommand(task.getOutputStream());
             Objects.requireNonNull(task.inputReader().readLine(), "the task did not start");
             replaceDirectory("shared/vault");

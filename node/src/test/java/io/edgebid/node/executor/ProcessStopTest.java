@@ -7,6 +7,7 @@ import io.edgebid.core.model.Timing;
 import io.edgebid.core.proto.ExecutionPhase;
 import io.edgebid.core.proto.ExecutionStatus;
 import io.edgebid.node.executor.ProcessWorker.Task;
+import io.edgebid.node.executor.health.HealthMonitor;
 import io.edgebid.testing.Prerequisites;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -20,13 +21,15 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 @EnabledOnOs(OS.LINUX)
 class ProcessStopTest {
     /** Takes its argument in seconds to report its last checkpoint, and reports another if it gets SIGTERM twice. */
     private static final String TASK_SCRIPT = """
-            trap 'trap "echo edgebid:checkpoint repeated; exit" TERM; sleep $1 && echo edgebid:checkpoint final; exit' TERM
+            trap 'trap "echo edgebid:checkpoint repeated; exit" TERM; sleep $1 && echo edgebid:checkpoint final && echo edgebid:stopped; exit' TERM
             echo edgebid:checkpoint periodic
             echo edgebid:ready
             sleep 600 & wait
@@ -61,8 +64,9 @@ class ProcessStopTest {
 
     @Test
     void pipelinePassesOnACheckpointFromTheSecondHalfOfTheTimeout() throws Exception {
-        String task = "trap 'trap \"\" TERM; sleep 3.3; echo edgebid:checkpoint final; exit' TERM;"
-                + " echo edgebid:ready; sleep 600 & wait";
+        String task =
+                "trap 'trap \"\" TERM; sleep 3.3; echo edgebid:checkpoint final && echo edgebid:stopped; exit' TERM;"
+                        + " echo edgebid:ready; sleep 600 & wait";
 
         assertFinalCheckpoints(Map.of("stop_timeout_ms", 6000), Map.of("pipeline", "(" + task + ") | tee /dev/null"));
     }
@@ -73,7 +77,6 @@ class ProcessStopTest {
                 Map.of("stop_timeout_ms", 60_000),
                 Map.of(
                         "redirected", "mkfifo first; tee /dev/null < first & sh task.sh 0.3 > first",
-                        "parent", "mkfifo fourth; sh task.sh 0.3 > fourth & exec cat fourth",
                         "argument", "mkfifo second; cat second & sh task.sh 0.3 > second",
                         "removed",
                                 "mkfifo third; trap 'rm third; exit' TERM; cat third & sh task.sh 0.3 > third & wait"));
@@ -116,7 +119,8 @@ class ProcessStopTest {
                 producer_end.sendall(b'frame\\n')
                 subprocess.run(['sh', 'consumer.sh'], stdin=consumer_end)
                 """);
-        String producer = "mkfifo frames; sh -c 'exec 3> frames; echo frame >&3; exec sleep 600'";
+        String producer =
+                "mkfifo frames; sh -c 'trap exit TERM; exec 3> frames; echo frame >&3; sleep 600 3>&- & wait'";
         Map<String, String> scripts = Map.of(
                 "sibling",
                 producer + " & sh -c 'trap : TERM; sh consumer.sh < frames; exit'; exit",
@@ -150,9 +154,6 @@ class ProcessStopTest {
 
     /** The wait stands for the time between the command's exit and the kernel's kill of its child. */
     @Test
-    @ExpectedToFail(
-            value = "Known issue: the node learns of a crash only after the reports that it causes",
-            withExceptions = AssertionError.class)
     void crashOfAProducerDoesNotCompleteItsConsumer() throws Exception {
         String script = "mkfifo frames; (cat frames; echo edgebid:completed) & : > frames; wait; exit 1";
 
@@ -190,22 +191,28 @@ class ProcessStopTest {
     }
 
     @Test
-    void completionCountsDuringAStopBehindWrapperScripts() throws Exception {
-        Files.writeString(
-                directory.resolve("completing.sh"),
-                "trap 'echo edgebid:completed; exit' TERM; sleep 600 & echo edgebid:ready; wait");
+    void completionOfOneProcessCountsWhateverItsExitStatus() throws Exception {
+        String script = "mkfifo gate; exec 3<> gate; echo edgebid:ready; read _ <&3; echo edgebid:completed; exit 3";
+        HealthMonitor monitor = new HealthMonitor();
+        Map<String, ?> config =
+                Map.of("models", Map.of("*", Map.of("command", createShellCommand(script))), "working_directory", ".");
 
-        try (ProcessWorker worker = startWorker(Map.of(), Map.of("wrapped", "sh -c 'sh completing.sh; exit'; exit"))) {
-            assertThat(stopTask(worker.startTask("wrapped")).getPhase())
-                    .isEqualTo(ExecutionPhase.EXECUTION_PHASE_COMPLETED);
+        try (ProcessWorker worker = new ProcessWorker(directory, config, monitor)) {
+            Task task = worker.startTask("model");
+            task.waitUntilReady();
+            monitor.checkProcesses();
+            Files.writeString(directory.resolve("gate"), "\n");
+
+            assertThat(task.waitUntilEnded().getPhase()).isEqualTo(ExecutionPhase.EXECUTION_PHASE_COMPLETED);
         }
     }
 
     @Test
-    void completionCountsBeforeAStopAndDuringOneWithoutAFilter() throws Exception {
+    void completionCountsBeforeAStopAndDuringTheStopOfOneProcess() throws Exception {
         Map<String, String> scripts = Map.of(
                 "before", "(echo edgebid:completed; sleep 600) | cat",
-                "during", "trap 'echo edgebid:completed; exit' TERM; echo edgebid:ready; sleep 600 & wait");
+                "during",
+                        "mkfifo idle; trap 'echo edgebid:completed; exit' TERM; exec 3<> idle; echo edgebid:ready; read _ <&3");
 
         try (ProcessWorker worker = startWorker(Map.of(), scripts)) {
             assertThat(List.of(worker.startTask("before").waitUntilEnded(), stopTask(worker.startTask("during"))))
@@ -214,16 +221,16 @@ class ProcessStopTest {
         }
     }
 
+    /** The node cannot tell these from {@code producer | task}. {@link ControlSocketTest} shows how they can complete. */
     @Test
-    @ExpectedToFail(
-            value = "Known issue: a stop cannot tell `task | tee` from `producer | task`",
-            withExceptions = AssertionError.class)
-    void completionOfAPipelineCountsDuringItsStop() throws Exception {
+    void completionOfSeveralProcessesAfterSigtermLeavesTheTaskToRunAgain() throws Exception {
         String task = "(trap 'echo edgebid:completed; exit' TERM; echo edgebid:ready; sleep 600 > /dev/null & wait)";
 
-        try (ProcessWorker worker = startWorker(Map.of(), Map.of("pipeline", task + " | cat"))) {
-            assertThat(stopTask(worker.startTask("pipeline")).getPhase())
-                    .isEqualTo(ExecutionPhase.EXECUTION_PHASE_COMPLETED);
+        try (ProcessWorker worker =
+                startWorker(Map.of(), Map.of("pipeline", task + " | cat", "wrapped", task + "; exit"))) {
+            assertThat(List.of(stopTask(worker.startTask("pipeline")), stopTask(worker.startTask("wrapped"))))
+                    .map(ExecutionStatus::getPhase)
+                    .containsOnly(ExecutionPhase.EXECUTION_PHASE_STOPPED);
         }
     }
 
@@ -231,7 +238,7 @@ class ProcessStopTest {
     void namedPipeThatItsWriterOpensPassesOnTheFinalCheckpoint() throws Exception {
         Files.writeString(directory.resolve("writer.sh"), """
                 exec 3> $1
-                trap 'trap "" TERM; sleep $2; echo edgebid:checkpoint final >&3; exit' TERM
+                trap 'trap "" TERM; sleep $2; echo edgebid:checkpoint final >&3; echo edgebid:stopped >&3; exit' TERM
                 echo edgebid:ready >&3
                 sleep 600 3>&- & wait
                 """);
@@ -241,21 +248,53 @@ class ProcessStopTest {
                 Map.of(
                         "tee", "mkfifo copy; cat copy & sh task.sh 2 | tee copy > /dev/null",
                         "chain", "mkfifo in out; cat out & tee out < in > /dev/null & sh task.sh 2 > in",
-                        "task", "mkfifo sibling; cat sibling & sh writer.sh sibling 2",
-                        "grandparent", "mkfifo loop; while true; do sh writer.sh loop 2; done & exec cat loop",
-                        "parent", "mkfifo parent; sh writer.sh parent 2 & exec cat parent"));
+                        "task", "mkfifo sibling; cat sibling & sh writer.sh sibling 2"));
         assertFinalCheckpoints(
                 Map.of("stop_timeout_ms", 10_000), Map.of("slow", "mkfifo slow; cat slow & sh writer.sh slow 6"));
     }
 
-    @Test
-    @ExpectedToFail(
-            value = "Known issue: a filter with a SIGTERM handler is taken for a task that reads a producer",
-            withExceptions = AssertionError.class)
-    void filterWithAHandlerPassesOnTheFinalCheckpoint() throws Exception {
-        String filter = "sh -c 'trap exit TERM; while read -r line; do echo \"$line\"; done'";
+    /** In each, what passes on the reports ends before the task. */
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "sh task.sh 1 | sh -c 'trap exit TERM; while read -r line; do echo \"$line\"; done'",
+                "mkfifo pipe; sh task.sh 1 > pipe & exec cat pipe",
+                "mkfifo pipe; while true; do sh task.sh 1 > pipe; done & exec cat pipe",
+                "mkfifo pipe; trap : TERM; sh task.sh 1 > pipe & exec < pipe; cat; wait",
+                "touch log; sh task.sh 1 > log & exec tail -f log"
+            })
+    void finalCheckpointArrivesOrItsLossIsAnError(String script) throws Exception {
+        try (ProcessWorker worker = startWorker(Map.of("stop_timeout_ms", 4000), Map.of("model", script))) {
+            assertThat(stopTask(worker.startTask("model")))
+                    .satisfiesAnyOf(
+                            status -> assertThat(
+                                            status.getCheckpoint().getState().toStringUtf8())
+                                    .isEqualTo("final"),
+                            status -> assertThat(status.getCheckpointError()).contains("edgebid:stopped"));
+        }
+    }
 
-        assertFinalCheckpoints(Map.of(), Map.of("handler", "sh task.sh 3 | " + filter));
+    @Test
+    void onlyACommandOfSeveralProcessesThatReportsMustAcknowledgeItsStop() throws Exception {
+        Map<String, ?> models = Map.of(
+                "single",
+                        Map.of(
+                                "command",
+                                createShellCommand("echo edgebid:checkpoint 1; echo edgebid:ready; exec sleep 600")),
+                "several", Map.of("command", createShellCommand("sleep 600 & echo edgebid:ready; wait")),
+                "silent",
+                        Map.of("command", createShellCommand("sleep 600 & touch forked; wait"), "readiness", "start"));
+
+        try (ProcessWorker worker = new ProcessWorker(directory, Map.of("models", models, "working_directory", "."))) {
+            Task silent = worker.startTask("silent");
+            worker.waitUntil(() -> Files.exists(directory.resolve("forked")));
+
+            assertThat(stopTask(silent).getCheckpointError()).isEmpty();
+            assertThat(stopTask(worker.startTask("single")).getCheckpointError())
+                    .isEmpty();
+            assertThat(stopTask(worker.startTask("several")).getCheckpointError())
+                    .contains("edgebid:stopped");
+        }
     }
 
     @Test
@@ -267,63 +306,38 @@ class ProcessStopTest {
                 """);
         Files.writeString(
                 directory.resolve("consumer.sh"),
-                "trap 'echo edgebid:checkpoint final; exit' TERM; echo edgebid:ready; read frame");
+                "trap 'echo edgebid:checkpoint final && echo edgebid:stopped; exit' TERM; echo edgebid:ready; read frame");
 
         assertFinalCheckpoints(
                 Map.of(), Map.of("wrapped", "mkfifo frames; sh producer.sh & exec < frames; sh consumer.sh; exit"));
     }
 
     @Test
-    @ExpectedToFail(
-            value = "Known issue: a wrapper that reads a pipe is taken for a filter, so its task gets no SIGTERM",
-            withExceptions = AssertionError.class)
     void wrappedTaskThatReadsAProducerReportsItsFinalCheckpoint() throws Exception {
         Files.writeString(
                 directory.resolve("consumer.sh"),
-                "trap 'echo edgebid:checkpoint final; exit' TERM; echo edgebid:ready; read frame");
+                "trap 'echo edgebid:checkpoint final && echo edgebid:stopped; exit' TERM; echo edgebid:ready; read frame");
 
         assertFinalCheckpoints(Map.of(), Map.of("wrapped", "sleep 600 | (sh consumer.sh; exit)"));
     }
 
+    /** The test waits for less than half of the timeout. */
     @Test
-    @ExpectedToFail(
-            value = "Known issue: a wrapper with a SIGTERM handler that holds a pipe is taken for its reader",
-            withExceptions = AssertionError.class)
-    void namedPipeThatAWrapperWithAHandlerHoldsPassesOnTheFinalCheckpoint() throws Exception {
-        Files.writeString(directory.resolve("writer.sh"), """
-                exec 3> reports
-                trap 'trap "" TERM; sleep 3; echo edgebid:checkpoint final >&3; exit' TERM
-                echo edgebid:ready >&3
-                sleep 600 3>&- & wait
-                """);
-        String script = "mkfifo reports; trap : TERM; sh writer.sh & exec < reports; cat; wait";
+    void processesWithoutAHandlerGetSigtermAtOnce() throws Exception {
+        String start = "echo edgebid:ready; exec sleep 600";
+        Map<String, String> scripts = Map.of(
+                "cycle", "mkfifo up down; sleep 600 3< up 4> down & exec 3> up 4< down; " + start,
+                "own-writer", "mkfifo own; exec 3<> own 4< own 5> own 3>&-; trap exit TERM; (" + start + ") & wait",
+                "device", "sleep 600 > /dev/null & sleep 600 < /dev/null & echo edgebid:ready; wait",
+                "no-writer", "mkfifo input; exec 3<> input; exec < input; " + start,
+                "busy", "while :; do :; done & echo edgebid:ready; wait");
 
-        assertFinalCheckpoints(Map.of(), Map.of("trapped", script));
-    }
-
-    /** As filters, they would wait for each other or for themselves, for longer than the test waits. */
-    @Test
-    void readerOfANamedPipeThatNoStopWouldCloseGetsSigtermAtOnce() throws Exception {
-        String start = "echo edgebid:checkpoint final; echo edgebid:ready; exec sleep 600";
-
-        assertFinalCheckpoints(
-                Map.of("stop_timeout_ms", 60_000),
-                Map.of(
-                        "cycle", "mkfifo up down; sleep 600 3< up 4> down & exec 3> up 4< down; " + start,
-                        "own-writer",
-                                "mkfifo own; exec 3<> own 4< own 5> own 3>&-; trap exit TERM; (" + start + ") & wait"));
-    }
-
-    /** A filter would get its signal only after half of the timeout, which is longer than the test waits. */
-    @Test
-    void processWhoseInputIsNoPipeFromAnotherProcessGetsSigtermAtOnce() throws Exception {
-        String start = "echo edgebid:checkpoint final; echo edgebid:ready; ";
-
-        assertFinalCheckpoints(
-                Map.of("stop_timeout_ms", 60_000),
-                Map.of(
-                        "device", "sleep 600 > /dev/null & sleep 600 < /dev/null & " + start + "wait",
-                        "no-writer", "mkfifo input; exec 3<> input; exec < input; " + start + "exec sleep 600"));
+        try (ProcessWorker worker = startWorker(Map.of("stop_timeout_ms", 60_000), scripts)) {
+            for (String model : scripts.keySet()) {
+                assertThat(stopTask(worker.startTask(model)).getPhase())
+                        .isEqualTo(ExecutionPhase.EXECUTION_PHASE_STOPPED);
+            }
+        }
     }
 
     /** Such a task has no handler, and so looks like a filter. */
@@ -332,7 +346,7 @@ class ProcessStopTest {
         Prerequisites.requireProgram("python3");
         String task = "import signal; signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGTERM]);"
                 + " print('edgebid:ready', flush=True); signal.sigwait([signal.SIGTERM]);"
-                + " print('edgebid:checkpoint final')";
+                + " print('edgebid:checkpoint final'); print('edgebid:stopped')";
 
         assertFinalCheckpoints(
                 Map.of("stop_timeout_ms", 4000), Map.of("piped", "echo input | python3 -c \"" + task + "\" | cat"));
@@ -341,7 +355,7 @@ class ProcessStopTest {
     @Test
     void helperLivesWhileItsParentCheckpoints() throws Exception {
         String script =
-                "sleep 600 & helper=$!; trap 'sleep 0.3; kill $helper && echo edgebid:checkpoint final; exit' TERM;"
+                "sleep 600 & helper=$!; trap 'sleep 0.3; kill $helper && echo edgebid:checkpoint final && echo edgebid:stopped; exit' TERM;"
                         + " echo edgebid:ready; wait";
 
         assertFinalCheckpoints(Map.of("stop_timeout_ms", 60_000), Map.of("helper", script));

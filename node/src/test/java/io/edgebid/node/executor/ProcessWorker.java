@@ -20,6 +20,7 @@ import io.edgebid.core.worker.ExecutionListener;
 import io.edgebid.core.worker.ModelStore;
 import io.edgebid.core.worker.Worker;
 import io.edgebid.node.config.ProcessExecutorConfig;
+import io.edgebid.node.executor.health.HealthMonitor;
 import io.edgebid.node.transport.NettyEventLoop;
 import java.io.IOException;
 import java.nio.file.Files;

@@ -1,0 +1,35 @@
+# Bursts of launches, loads and stops
+
+## The problems
+
+| Load | Release 0.5.0 |
+|---|---|
+| A shed of 600 one-task commands, 6 nodes on 7 cores | Every start had a thread at once. They starved the leases, so all tasks were killed and launched again: gaps of 17 to 67 s, and 30 of 30 unmoved tasks killed |
+| 40 commands that load from one disk, 1.5 s each alone, with a startup timeout of 10 s | Each attempt timed out like the last. 1 was ready after 120 s |
+| 150 stops at a server that takes 0.1 s for each | Each stop's timeout ran while it waited for the others. The server was killed: 50 final states lost, 10 other tasks restarted |
+
+## Launches
+
+`LaunchQueue` has one permit for each processor. A waiting start has no thread and no process, and waits by priority.
+
+How long a process keeps its permit was the hard choice, because a task that is not ready may be loading, or may be waiting for a camera that is offline. The first three options were rejected by reasoning, and not built.
+
+| Option | Result |
+|---|---|
+| Until it is ready | As many offline cameras as processors block the node for `startup_timeout_s`, by default 10 minutes |
+| A window of half the timeout over the measured load time | It stays at 1 for a load that takes over half of its timeout and competes for nothing: 40 loads of 20 s take 800 s instead of 20 |
+| Halve a window at each timeout | Two offline cameras reduce it to 1, and then occupy it |
+| **Until it is ready, or idle for 100 ms, and at most 10 s** | Chosen. Idle means no processor time, and no process that is runnable or in a disk wait |
+
+## Loads that compete for something unseen
+
+A load from a network file system or a registry looks idle, so the permits do not bound it. Once a load times out, the others of its model get the timeout times their number, which is enough to load in turn.
+So one failure is reported on time, and no later attempt is wasted. Always dividing the time would need no failure, but would report the first of 100 tasks that never get ready after 100 timeouts.
+
+The cost: if n tasks of a model hang together on one node, all but the first fail up to n times later.
+
+## Stops at a server
+
+A task's wait now begins again with each answer to another task (`AnswerTimer`). That covers `prepare` and `start` too.
+Counting only earlier requests would fail for a server whose threads take a lock in any order. Counting all would never kill a busy server that ignores one stop.
+So those count that were made before the task's first timeout.

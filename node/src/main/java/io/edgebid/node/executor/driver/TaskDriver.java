@@ -1,0 +1,17 @@
+package io.edgebid.node.executor.driver;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+
+/** Creates the processes of a task or of a model server. Leases, reports, health and stops are the same for every driver. */
+public interface TaskDriver {
+    /** {@code memoryMib} limits the private directories. */
+    record TaskConfig(List<String> command, Map<String, String> environment, long memoryMib) {}
+
+    /**
+     * Blocks until the task has a PID namespace inside the one that the process {@code creatorPid} created. Its command
+     * waits for {@link TaskHandle#releaseTask}.
+     */
+    TaskHandle startTask(long creatorPid, TaskConfig config) throws IOException, InterruptedException;
+}

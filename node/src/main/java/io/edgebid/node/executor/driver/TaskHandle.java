@@ -1,0 +1,30 @@
+package io.edgebid.node.executor.driver;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.util.concurrent.CompletableFuture;
+
+/** The processes that a {@link TaskDriver} has created. Its owner must call {@link #destroyTask}. */
+public interface TaskHandle {
+    /** Returns the first process of the task's PID namespace. It exits with the command, unless it has had SIGSTOP. */
+    ProcessHandle getInit();
+
+    OutputStream getStandardInput();
+
+    InputStream getStandardOutput();
+
+    InputStream getStandardError();
+
+    /** Lets the command run. The kernel's timer must already cover its lease. */
+    void releaseTask();
+
+    /** Completes with the command's exit status. */
+    CompletableFuture<Integer> waitForTask();
+
+    /** Returns only once the kernel has accepted the SIGKILL. It does not block, and needs no descriptor or thread. */
+    void killTask();
+
+    /** Kills the task, and blocks until all of its processes are gone. */
+    void destroyTask() throws IOException;
+}

@@ -1,0 +1,2 @@
+/** The namespaces and the files of a task. */
+package io.edgebid.node.executor.sandbox;
