@@ -7,7 +7,6 @@ import io.edgebid.core.host.Host;
 import io.edgebid.core.leader.LeaderContext;
 import io.edgebid.core.ledger.TaskTable;
 import io.edgebid.core.model.Checkpoints;
-import io.edgebid.core.origin.MoveCoordinator;
 import io.edgebid.core.origin.Origin;
 import io.edgebid.core.origin.Placements;
 import io.edgebid.core.peer.PeerTable;
@@ -38,7 +37,6 @@ public final class CheckpointGate {
     private final Host host;
     private final Origin origin;
     private final CopyDelays delays;
-    private final MoveCoordinator moves;
 
     public CheckpointGate(
             LeaderContext context,
@@ -47,8 +45,7 @@ public final class CheckpointGate {
             FallbackStates fallbacks,
             ExecutionSupervisor supervisor,
             Host host,
-            Origin origin,
-            MoveCoordinator moves) {
+            Origin origin) {
         this.context = context;
         this.peers = peers;
         this.replicator = replicator;
@@ -57,7 +54,6 @@ public final class CheckpointGate {
         this.host = host;
         this.origin = origin;
         this.delays = new CopyDelays(context);
-        this.moves = moves;
     }
 
     public void handleWorkerReport(int node, WorkerReport report) {
@@ -76,7 +72,7 @@ public final class CheckpointGate {
 
     public void handleStatus(String site, PlacementStatus reported, boolean stale) {
         if (context.isLocal(site)) {
-            moves.handleStatus(site, reported, stale);
+            origin.handleStatus(site, reported, stale);
             return;
         }
         TaskRecord task =
@@ -119,20 +115,20 @@ public final class CheckpointGate {
                         fallbacks.replaceRemoteState(
                                 attempt.getTaskId(),
                                 reported.getCheckpoint(),
-                                () -> moves.handleStatus(site, reported, /* stale= */ true));
+                                () -> origin.handleStatus(site, reported, /* stale= */ true));
                     });
         }
         if (needed && (stopped || !current)) {
             origin.recordHistory(site, status, stale);
         } else if (needed) {
-            moves.handleStatus(
+            origin.handleStatus(
                     site,
                     Checkpoints.removeBlob(status).toBuilder()
                             .clearCheckpointRequestId()
                             .build(),
                     stale);
         } else {
-            moves.handleStatus(site, lacking ? Checkpoints.removeBlob(status) : status, stale);
+            origin.handleStatus(site, lacking ? Checkpoints.removeBlob(status) : status, stale);
         }
     }
 

@@ -48,7 +48,7 @@ final class Cancellations {
         boolean waiting = task != null && task.hasPlacement() && !overdue;
         // A placement that is already decided starts first, since its answer says so unless there is a fault.
         if (stored == null && task != null && (overdue || !task.hasRequest())) {
-            origin.end(task, TaskState.TASK_STATE_CANCELLED);
+            origin.cancelTask(task);
             if (waiting) {
                 OpenCancel cancel = OpenCancel.newBuilder()
                         .setFirstEpoch(task.getFirstEpoch())

@@ -32,7 +32,7 @@ final class MessageDispatcher {
                 }
             }
             case BID -> components.manager.handleBid(site, message.getBid());
-            case DECLINE -> components.moves.handleDecline(site, message.getDecline());
+            case DECLINE -> components.manager.handleDecline(site, message.getDecline());
             case AWARD -> components.bidder.handleAward(site, message.getAward().getAttempt());
             case PREPARE -> components.checkpoints.handlePrepare(site, message.getPrepare());
             case CHECKPOINT_REQUEST -> components.host.handleCheckpointRequest(site, message.getCheckpointRequest());
@@ -44,7 +44,7 @@ final class MessageDispatcher {
                 components.bidder.cancelAnnouncement(site, release.getAttempt().getId());
             }
             case STATUS -> handleStatus(site, message.getStatus(), stale);
-            case EVICTION -> components.planner.handleEviction(site, message.getEviction());
+            case EVICTION -> components.scheduler.handleEviction(site, message.getEviction());
             case MOVE_NOTICE -> components.evictions.handleNotice(site, message.getMoveNotice());
             case EVICTION_REFUSAL -> {
                 components.evictions.handleRefusal(site, message.getEvictionRefusal());

@@ -195,7 +195,7 @@ final class RequestHandler {
             Consumer<OpenRequest> operation) {
         OpenRequest open = executeOnce(caller, request, operation);
         if (requests.isOpen(open)) {
-            components.requestTimer.startTimer(taskId, open, firstSentNanos);
+            components.origin.repeatRequest(taskId, open, firstSentNanos);
         }
     }
 
@@ -206,7 +206,7 @@ final class RequestHandler {
         if (error != null) {
             requests.answer(open, error);
         } else {
-            components.moves.submit(applySiteSettings(request.getSubmit()), open, firstSentNanos);
+            components.origin.submitTask(applySiteSettings(request.getSubmit()), open, firstSentNanos);
         }
     }
 
@@ -216,18 +216,15 @@ final class RequestHandler {
         if (error != null) {
             requests.answer(open, createInvalidReply(error));
         } else if (task == null || TaskTable.hasEnded(task)) {
-            components.moves.submit(applySiteSettings(submission), open, firstSentNanos);
+            components.origin.submitTask(applySiteSettings(submission), open, firstSentNanos);
         } else {
             TaskSpec spec = resolveUpdate(task, submission.getSpec());
-            components
-                    .moves
-                    .getMoveRequests()
-                    .updateTask(
-                            RevertibleUpdates.recordUpdate(context, task, spec, submission.getRevertible()),
-                            spec,
-                            Demand.findTarget(submission, context.getSiteId()),
-                            open,
-                            firstSentNanos);
+            components.origin.updateTask(
+                    RevertibleUpdates.recordUpdate(context, task, spec, submission.getRevertible()),
+                    spec,
+                    Demand.findTarget(submission, context.getSiteId()),
+                    open,
+                    firstSentNanos);
         }
     }
 
@@ -238,7 +235,7 @@ final class RequestHandler {
         } else if (TaskTable.hasEnded(task) || !task.hasRevertSpec()) {
             requests.answer(open, createInvalidReply("task " + taskId + " has ended, or has no version to revert to"));
         } else {
-            components.moves.getMoveRequests().updateTask(task, task.getRevertSpec(), null, open, firstSentNanos);
+            components.origin.updateTask(task, task.getRevertSpec(), null, open, firstSentNanos);
         }
     }
 
@@ -328,7 +325,7 @@ final class RequestHandler {
                 && context.isLocal(task.getPlacement().getSite())) {
             components.shedding.recordMove();
         }
-        components.moves.getMoveRequests().moveTask(task, cause, request, firstSentNanos, cutoverNanos);
+        components.origin.moveTask(task, cause, request, firstSentNanos, cutoverNanos);
     }
 
     private @Nullable String findDrainError(DrainRequest drain) {

@@ -293,9 +293,8 @@ public final class SiteController {
                 .takeHostsToAudit()
                 .forEach(host -> components.origin.auditHost(host, LeaseRequest.getDefaultInstance()));
         dispatcher.endTransaction();
-        components.origin.getDriver().tick(dispatcher::endTransaction);
         if (!context.isReconciling()) {
-            components.planner.tick(dispatcher::endTransaction);
+            components.scheduler.tick(dispatcher::endTransaction);
         }
         components.evictions.tick();
         components.evacuator.tick(dispatcher::endTransaction);

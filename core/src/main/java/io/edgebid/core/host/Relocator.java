@@ -8,11 +8,11 @@ import io.edgebid.core.leader.LeaderContext;
 import io.edgebid.core.lease.WorkerLeases;
 import io.edgebid.core.ledger.Admission;
 import io.edgebid.core.ledger.Capacity;
-import io.edgebid.core.model.CatchUp;
 import io.edgebid.core.model.Checkpoints;
 import io.edgebid.core.model.Cutovers;
+import io.edgebid.core.model.SavedState;
 import io.edgebid.core.model.Timing;
-import io.edgebid.core.proto.Checkpoint;
+import io.edgebid.core.move.Precopy;
 import io.edgebid.core.proto.MoveCause;
 import io.edgebid.core.proto.PreparationStatus;
 import io.edgebid.core.proto.Reservation;
@@ -32,14 +32,11 @@ final class Relocator {
     /** A move whose source still runs. */
     private static final class Relocation {
         final long cutoverNanos;
-        final CatchUp catchUp = new CatchUp();
-        Checkpoint sentCheckpoint = Checkpoint.getDefaultInstance();
-        /** 0 unless the source owes a checkpoint. */
-        long requestId;
-
+        Precopy precopy;
         long requestNanos;
 
-        Relocation(long cutoverNanos) {
+        Relocation(long cutoverNanos, Precopy precopy) {
+            this.precopy = precopy;
             this.cutoverNanos = cutoverNanos;
         }
     }
@@ -91,9 +88,10 @@ final class Relocator {
                 holds.createHold(running, created -> restarts.assignMachine(created, machine, running.getFailures()));
         if (executions.mayServe(running) && selector.estimateReadiness(hold).preparationRequired()) {
             Relocation relocation = new Relocation(
-                    context.getNowNanos() + Cutovers.getDefaultMaxPreparation(MoveCause.MOVE_CAUSE_DRAIN));
+                    context.getNowNanos() + Cutovers.getDefaultMaxPreparation(MoveCause.MOVE_CAUSE_DRAIN),
+                    Precopy.start(context.generateId(), SavedState.of(running.getCheckpoint())));
             relocationsByExecutionId.put(running.getExecutionId(), relocation);
-            sendCheckpoint(running, relocation, holds.commitHold(hold));
+            preparations.prepareTask(running, holds.commitHold(hold), relocation.precopy.revision());
         } else {
             cutOver(running);
         }
@@ -114,13 +112,14 @@ final class Relocator {
             failures.add(failure);
             context.schedule(Timing.fromMillis(Uptime.STABLE_DURATION_MS), () -> failures.remove(failure));
             abandonMove(running);
-        } else if (!status.getCatchUpRequired()
-                || relocation.catchUp.isComplete(context.getNowNanos(), /* rttNanos= */ 0)) {
-            cutOver(running);
-        } else if (relocation.requestId == 0) {
-            relocation.catchUp.startRound(context.getNowNanos());
-            relocation.requestId = context.generateId();
-            requestCheckpoint(running, relocation);
+        } else if (relocation.precopy.checkpointRequestId() == 0) {
+            relocation.precopy = relocation.precopy.handleRestore(
+                    status.getCatchUpRequired(), /* rttNanos= */ 0, context::generateId, context.getNowNanos());
+            if (relocation.precopy.finished()) {
+                cutOver(running);
+            } else {
+                requestCheckpoint(running, relocation);
+            }
         }
     }
 
@@ -135,7 +134,8 @@ final class Relocator {
                 abandonMove(running);
             } else if (!executions.mayServe(running) || context.getNowNanos() >= relocation.cutoverNanos) {
                 cutOver(running);
-            } else if (relocation.requestId != 0 && context.getAge(relocation.requestNanos) >= Timing.REPLY_TIMEOUT) {
+            } else if (relocation.precopy.checkpointRequestId() != 0
+                    && context.getAge(relocation.requestNanos) >= Timing.REPLY_TIMEOUT) {
                 requestCheckpoint(running, relocation);
             }
             context.endTransaction();
@@ -149,22 +149,18 @@ final class Relocator {
 
     private void requestCheckpoint(Reservation running, Relocation relocation) {
         relocation.requestNanos = context.getNowNanos();
-        checkpoints.requestCheckpoint(running, relocation.requestId, stored -> {
+        checkpoints.requestCheckpoint(running, relocation.precopy.checkpointRequestId(), stored -> {
             if (!relocation.equals(findRelocation(stored))) {
                 return;
             }
-            relocation.requestId = 0;
-            if (Checkpoints.hasSameState(stored.getCheckpoint(), relocation.sentCheckpoint)) {
+            relocation.precopy =
+                    relocation.precopy.handleCheckpoint(SavedState.of(stored.getCheckpoint()), context::generateId);
+            if (relocation.precopy.finished()) {
                 cutOver(stored);
             } else {
-                sendCheckpoint(stored, relocation, requireNonNull(holds.findHold(stored)));
+                preparations.prepareTask(stored, requireNonNull(holds.findHold(stored)), relocation.precopy.revision());
             }
         });
-    }
-
-    private void sendCheckpoint(Reservation running, Relocation relocation, Reservation hold) {
-        relocation.sentCheckpoint = running.getCheckpoint();
-        preparations.prepareTask(running, hold, context.generateId());
     }
 
     private void cutOver(Reservation running) {

@@ -20,6 +20,13 @@ public final class Replies {
                 .build();
     }
 
+    /** Returns whether the refusal says nothing about the room for the task, so that a later try is likely to succeed. */
+    public static boolean isTransient(RefusalReason reason) {
+        return reason == RefusalReason.REFUSAL_REASON_TASK_BUSY
+                || reason == RefusalReason.REFUSAL_REASON_OVERLOADED
+                || reason == RefusalReason.REFUSAL_REASON_DEADLINE_EXCEEDED;
+    }
+
     public static ClientReply createRefusal(
             TaskSpec spec, RefusalReason reason, int roundCount, List<CandidateView> candidates) {
         return ClientReply.newBuilder()

@@ -108,12 +108,6 @@ public record Demand(
                 .build();
     }
 
-    /** Returns whether an update that has failed to prepare excludes a district in which the old version may run. */
-    public static boolean isRestrictedByFailedUpdate(TaskRecord task) {
-        return task.getOwedMove().getPreparationFailed()
-                && !restrictDistricts(task).equals(task.getSpec());
-    }
-
     /** Returns whether neither a client nor a promise waits for a move with this cause. */
     public static boolean isBackground(MoveCause cause) {
         return cause == MoveCause.MOVE_CAUSE_WATERMARK
@@ -143,10 +137,6 @@ public record Demand(
                 !FailureHistories.hasFailedExecution(terms.getFailures(), site);
             default -> true;
         };
-    }
-
-    public Demand withTargetSite(String site) {
-        return new Demand(spec, sourceSite, deadlineNanos, cause, site, targetMachine, failures, preferredSpec);
     }
 
     public Demand withPreferredSpec(TaskSpec workingSpec) {

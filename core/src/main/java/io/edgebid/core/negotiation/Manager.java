@@ -21,6 +21,7 @@ import io.edgebid.core.proto.SiteMessage;
 import io.edgebid.core.proto.TaskSpec;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -62,6 +63,7 @@ public final class Manager {
     private final ReportRefresher refresher;
     private final Map<Long, Offer> openOffersByAttemptId = new LinkedHashMap<>();
     private final Set<Negotiation> changedNegotiations = new LinkedHashSet<>();
+    private final Map<String, Long> heldDeclineNanosBySite = new HashMap<>();
     private long lastStartNanos = Timing.NEVER;
     private boolean burst;
 
@@ -133,7 +135,15 @@ public final class Manager {
         changedNegotiations.add(offer.negotiation);
     }
 
+    /** Returns when the site last declined a task only because of holds, or {@link Timing#NEVER}. */
+    public long getHeldDeclineNanos(String site) {
+        return heldDeclineNanosBySite.getOrDefault(site, Timing.NEVER);
+    }
+
     public void handleDecline(String site, Decline decline) {
+        if (decline.getReason() == DeclineReason.DECLINE_REASON_HELD) {
+            heldDeclineNanosBySite.put(site, context.getNowNanos());
+        }
         Offer offer = findOffer(site, decline.getAttempt());
         if (offer == null || offer.bid.hasAttempt()) {
             return;

@@ -1,23 +1,23 @@
 package io.edgebid.core.origin;
 
+import static java.util.Objects.requireNonNullElse;
+
 import io.edgebid.core.leader.EventWriter;
 import io.edgebid.core.leader.LeaderContext;
 import io.edgebid.core.ledger.TaskCounts;
 import io.edgebid.core.ledger.TaskTable;
 import io.edgebid.core.model.Timing;
+import io.edgebid.core.move.Allocation;
 import io.edgebid.core.negotiation.NegotiationResult;
-import io.edgebid.core.origin.MoveState.CuttingOver;
 import io.edgebid.core.proto.CandidateView;
 import io.edgebid.core.proto.EventDetails;
 import io.edgebid.core.proto.EventKind;
 import io.edgebid.core.proto.FailureHistory;
 import io.edgebid.core.proto.MoveCause;
 import io.edgebid.core.proto.MoveTrace;
-import io.edgebid.core.proto.OpenRequest;
 import io.edgebid.core.proto.Placement;
 import io.edgebid.core.proto.RefusalReason;
 import io.edgebid.core.proto.TaskRecord;
-import io.edgebid.core.proto.TaskSpec;
 import io.edgebid.core.proto.TaskState;
 import java.util.EnumSet;
 import java.util.HashMap;
@@ -42,26 +42,26 @@ public final class EventRecorder {
     }
 
     /** {@code preparing} means that the task has not stopped at its source yet. */
-    void recordPlacement(MoveDecision move, Placement winner, boolean preparing) {
+    void recordPlacement(MoveDecision move, Allocation winner, boolean preparing) {
         recordChange(
                 EventKind.EVENT_KIND_PLACED,
                 move.task(),
                 describeLocation(winner)
                         .setPreparing(preparing)
-                        .setMove(describeMove(move).setRttMs(winner.getRttMs())));
+                        .setMove(describeMove(move).setRttMs(winner.rttMs())));
         moveStartNanosByTaskId.put(move.task().getSpec().getId(), move.startNanos());
         stopwatch.recordPlacement(move);
     }
 
     /** Records that the task has stopped at its source, after a placement that was preparing. */
-    void recordHandover(TaskSpec spec, Placement winner) {
-        writer.appendEvent(EventKind.EVENT_KIND_HANDED_OVER, spec.getId(), describeLocation(winner));
+    void recordHandover(String taskId, Allocation winner) {
+        writer.appendEvent(EventKind.EVENT_KIND_HANDED_OVER, taskId, describeLocation(winner));
     }
 
-    void recordAbort(TaskSpec spec, Placement winner, String detail) {
+    void recordAbort(String taskId, Allocation winner, String detail) {
         writer.appendEvent(
                 EventKind.EVENT_KIND_PREPARATION_ABORTED,
-                spec.getId(),
+                taskId,
                 describeLocation(winner).setDetail(detail));
     }
 
@@ -84,19 +84,15 @@ public final class EventRecorder {
     }
 
     /** Records the refusal of a request whose winner was lost after the move was decided. */
-    void recordLateRefusal(TaskSpec spec, OpenRequest request, MoveCause cause, RefusalReason reason) {
-        long startNanos = moveStartNanosByTaskId.getOrDefault(spec.getId(), context.getStartNanos());
-        TaskRecord before = TaskRecord.newBuilder()
-                .setSpec(spec)
-                .setPlacement(Placement.newBuilder().setSite(request.getSourceSite()))
-                .build();
-        recordRefusal(new MoveDecision(before, cause, /* requested= */ true, startNanos, null), reason, List.of());
-        moveStartNanosByTaskId.remove(spec.getId());
-        stopwatch.forgetRequest(spec.getId());
+    void recordLateRefusal(TaskRecord task, MoveCause cause, RefusalReason reason) {
+        String taskId = task.getSpec().getId();
+        long startNanos = requireNonNullElse(moveStartNanosByTaskId.remove(taskId), context.getStartNanos());
+        recordRefusal(new MoveDecision(task, cause, /* requested= */ true, startNanos, null), reason, List.of());
+        stopwatch.forgetRequest(taskId);
     }
 
-    void recordResumption(TaskRecord task, Placement placement) {
-        recordChange(EventKind.EVENT_KIND_RESUMED, task, describeLocation(placement));
+    void recordResumption(TaskRecord task, Allocation source) {
+        recordChange(EventKind.EVENT_KIND_RESUMED, task, describeLocation(source));
     }
 
     long getUnixMillis() {
@@ -113,12 +109,12 @@ public final class EventRecorder {
                 recordLossOfReadiness(previous.getPlacement(), task);
             }
         }
-        if (MoveState.of(task) instanceof CuttingOver(Placement winner)
-                && !(MoveState.of(previous) instanceof CuttingOver)) {
+        if (isCuttingOver(task) && !isCuttingOver(previous)) {
             writer.appendEvent(
                     EventKind.EVENT_KIND_CUTOVER,
                     task.getSpec().getId(),
-                    describeLocation(winner).setForced(task.getPreparation().getForced()));
+                    describeLocation(task.getPreparation().getWinner())
+                            .setForced(task.getPreparation().getForced()));
         }
         TaskState state = getEventState(task);
         EventKind kind = switch (state) {
@@ -234,6 +230,14 @@ public final class EventRecorder {
 
     private static EventDetails.Builder describeExecution(Placement placement) {
         return describeLocation(placement).setFencingToken(placement.getFencingToken());
+    }
+
+    private static boolean isCuttingOver(TaskRecord task) {
+        return task.hasPreparation() && !task.getPreparation().getSourceRunning();
+    }
+
+    private static EventDetails.Builder describeLocation(Allocation allocation) {
+        return EventDetails.newBuilder().setSite(allocation.getSite()).setMachine(allocation.machine());
     }
 
     private static EventDetails.Builder describeLocation(Placement placement) {

@@ -23,7 +23,13 @@ final class ForwardingUplink {
         return !isRequired(task) || isAvailable(task);
     }
 
-    boolean isAvailable(TaskRecordOrBuilder task) {
+    /** The same for any other site, before there is a winner. */
+    boolean canLeave(TaskRecord task) {
+        return task.getSpec().getForwardingMbps() == 0
+                || isAvailable(task.hasPlacement() ? task.toBuilder().setSource(task.getPlacement()) : task);
+    }
+
+    private boolean isAvailable(TaskRecordOrBuilder task) {
         return hasUplink(computeMissingMbps(task) - computeLendableMbps(task, task.getSource()));
     }
 

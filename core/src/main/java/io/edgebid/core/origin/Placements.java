@@ -2,22 +2,17 @@ package io.edgebid.core.origin;
 
 import io.edgebid.core.ledger.TaskCounts;
 import io.edgebid.core.model.Checkpoints;
-import io.edgebid.core.proto.Answer;
 import io.edgebid.core.proto.Attempt;
-import io.edgebid.core.proto.MoveCause;
 import io.edgebid.core.proto.MoveTarget;
-import io.edgebid.core.proto.OpenRequest;
-import io.edgebid.core.proto.Outcome;
-import io.edgebid.core.proto.OwedMove;
 import io.edgebid.core.proto.Placement;
 import io.edgebid.core.proto.PlacementPhase;
 import io.edgebid.core.proto.PlacementStatus;
 import io.edgebid.core.proto.Release;
 import io.edgebid.core.proto.SiteMessage;
-import io.edgebid.core.proto.Suspend;
 import io.edgebid.core.proto.TaskRecord;
 import io.edgebid.core.proto.TaskRecordOrBuilder;
 import io.edgebid.core.proto.TaskSpec;
+import java.util.stream.Stream;
 
 /** Messages and views derived from a task's placement. */
 public final class Placements {
@@ -35,6 +30,16 @@ public final class Placements {
         return placement.getSite().equals(site)
                 && placement.getAttemptId() == attempt.getId()
                 && placement.getHoldId() == attempt.getHoldId();
+    }
+
+    /** Returns whether the attempt is the task's placement, its source or its winner. */
+    static boolean isNamedBy(TaskRecord task, String site, Attempt attempt) {
+        return Stream.of(
+                        task.getPlacement(),
+                        task.getSource(),
+                        task.getPreparation().getWinner(),
+                        task.getUndecidedMove().getWinner())
+                .anyMatch(placement -> matches(placement, site, attempt));
     }
 
     /** Returns the spec that the task has, or is owed. */
@@ -69,47 +74,9 @@ public final class Placements {
         return isOwedPinnedUpdate(task) && !TaskCounts.isPreparing(task);
     }
 
-    /** Returns the spec under which the task runs at {@code winner}. */
-    static TaskSpec getSpecAt(TaskRecordOrBuilder task, Placement winner) {
-        return winner.hasSpec() ? winner.getSpec() : task.getSpec();
-    }
-
-    /** Returns whether a start at the task's placement completes the move that it is owed. */
-    public static boolean completesOwedMove(TaskRecordOrBuilder task, String origin) {
-        OwedMove move = task.getOwedMove();
-        String site = task.getPlacement().getSite();
-        if (move.hasSpec()) {
-            return move.getSpec().equals(task.getSpec())
-                    && !site.equals(move.getSourceSite())
-                    && (!move.hasTarget() || isAtTarget(task.getPlacement(), move.getTarget()));
-        }
-        return move.getCause() == MoveCause.MOVE_CAUSE_RECALL
-                ? site.equals(origin)
-                : !site.equals(move.getSourceSite());
-    }
-
     public static boolean isAtTarget(Placement placement, MoveTarget target) {
         return placement.getSite().equals(target.getSite())
                 && (!target.hasMachine() || placement.getMachine() == target.getMachine());
-    }
-
-    /** Returns whether {@code winner} is for an owed update that a winner has failed to prepare. */
-    static boolean isForFailedUpdate(TaskRecordOrBuilder task, Placement winner) {
-        return task.getOwedMove().getPreparationFailed()
-                && task.getOwedMove().getSpec().equals(winner.getSpec());
-    }
-
-    /** {@code refusable} means that the move's request is still open. */
-    static SiteMessage.Builder createSuspend(TaskRecord task, boolean refusable) {
-        SiteMessage.Builder message =
-                createSuspend(toAttempt(task.getSpec().getId(), task.getPlacement()), task.getEpoch());
-        message.getSuspendBuilder().setRefusable(refusable);
-        return message;
-    }
-
-    static SiteMessage.Builder createSuspend(Attempt attempt, long epoch) {
-        return SiteMessage.newBuilder()
-                .setSuspend(Suspend.newBuilder().setAttempt(attempt).setEpoch(epoch));
     }
 
     /** For an attempt that cannot be running. If the message is lost, a hold expires and a commitment is reported again. */
@@ -169,31 +136,5 @@ public final class Placements {
                 .setFencingToken(placement.getFencingToken())
                 .setCheckpoint(Checkpoints.raiseElapsed(task.getCheckpoint(), placement.getRunningTimeMs()))
                 .build();
-    }
-
-    /** Only a task that has started has a token and an endpoint that a client may use. */
-    static Answer.Builder describeWinner(String taskId, Placement winner, boolean started) {
-        return Answer.newBuilder()
-                .setTaskId(taskId)
-                .setOutcome(Outcome.OUTCOME_PLACED)
-                .setStarted(started)
-                .setSite(winner.getSite())
-                .setMachine(winner.getMachine())
-                .setFencingToken(started ? winner.getFencingToken() : 0)
-                .setEndpoint(started ? winner.getEndpoint() : "")
-                .setRttMs(winner.getRttMs());
-    }
-
-    /** Returns the request that waits for the task's decided move, or the default instance. */
-    static OpenRequest getOpenRequest(TaskRecord task) {
-        return task.hasPreparation() ? task.getPreparation().getRequest() : task.getRequest();
-    }
-
-    /** The task's current placement, if it has one, becomes its source. */
-    static TaskRecord.Builder replacePlacement(TaskRecord.Builder task, Placement placement) {
-        if (task.hasPlacement()) {
-            task.setSource(task.getPlacement());
-        }
-        return task.setPlacement(placement);
     }
 }

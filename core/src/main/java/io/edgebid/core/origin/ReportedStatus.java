@@ -7,6 +7,7 @@ import io.edgebid.core.proto.Placement;
 import io.edgebid.core.proto.PlacementPhase;
 import io.edgebid.core.proto.PlacementStatus;
 import io.edgebid.core.proto.TaskRecord;
+import org.jspecify.annotations.Nullable;
 
 /** Copies what a host reports about a task into the origin's record. Each method returns the same record if nothing is new. */
 final class ReportedStatus {
@@ -32,6 +33,46 @@ final class ReportedStatus {
                     .build();
         }
         return merged;
+    }
+
+    /** The host's last state is its newest, even if a restart there has set the running time back. */
+    static TaskRecord mergeLastState(TaskRecord.Builder task, PlacementStatus status) {
+        return task.setCheckpoint(Checkpoints.merge(task.getCheckpoint(), status.getCheckpoint()))
+                .build();
+    }
+
+    /**
+     * Takes the status of a task that is confirmed under its current epoch. Returns null if nothing is new.
+     *
+     * @param current it is the newest status of a host that the origin reaches
+     */
+    static @Nullable TaskRecord mergeExecution(
+            TaskRecord task, PlacementStatus status, boolean current, boolean local) {
+        Placement placement = mergeStart(task.getPlacement(), status);
+        if (current) {
+            placement = mergeReadiness(placement, status);
+        } else if (task.getFailures().getFencingToken() >= placement.getFencingToken()) {
+            // A failure is a lasting fact, like a start.
+            placement = placement.toBuilder()
+                    .setAwaitingExecution(true)
+                    .setReady(false)
+                    .build();
+        }
+        boolean stateChanged = Checkpoints.hasNewerState(status.getCheckpoint(), task.getCheckpoint());
+        if (!local) {
+            placement = mergeProgress(placement, status, stateChanged ? status.getCheckpoint() : task.getCheckpoint());
+        }
+        if (!stateChanged && placement.equals(task.getPlacement())) {
+            return null;
+        }
+        TaskRecord.Builder changed = task.toBuilder().setPlacement(placement);
+        if (stateChanged) {
+            changed.setCheckpoint(status.getCheckpoint());
+        }
+        if (placement.getFencingToken() > task.getPlacement().getFencingToken()) {
+            ResultRecorder.checkStart(changed, status);
+        }
+        return changed.build();
     }
 
     /** Takes the facts that a later status cannot undo: the confirm, and the start of an execution. */

@@ -28,7 +28,7 @@ public final class RequestTable {
     /** A call at a node's gateway. */
     public record Caller(int node, long callId) {}
 
-    private record Entry(long fingerprint, boolean inherited, Set<Caller> callers) {}
+    private record Entry(long fingerprint, Set<Caller> callers) {}
 
     private final LeaderContext context;
     private final OutcomeTable outcomes;
@@ -88,12 +88,6 @@ public final class RequestTable {
         return entry != null && entry.fingerprint() == request.getFingerprint();
     }
 
-    /** Returns whether the request is open and an earlier leader placed its task. */
-    public boolean isInherited(OpenRequest request) {
-        Entry entry = openByKey.get(request.getIdempotencyKey());
-        return entry != null && entry.inherited();
-    }
-
     /** Stores the reply and sends it, unless the request has been answered already. */
     public void answer(OpenRequest request, ClientReply reply) {
         Entry entry = openByKey.remove(request.getIdempotencyKey());
@@ -130,12 +124,12 @@ public final class RequestTable {
 
     /** Takes over a request that an earlier leader placed but did not answer. */
     void reopen(OpenRequest request) {
-        openByKey.put(request.getIdempotencyKey(), new Entry(request.getFingerprint(), true, new LinkedHashSet<>()));
+        openByKey.put(request.getIdempotencyKey(), new Entry(request.getFingerprint(), new LinkedHashSet<>()));
     }
 
     private Entry getEntry(OpenRequest request) {
         return openByKey.computeIfAbsent(
-                request.getIdempotencyKey(), _ -> new Entry(request.getFingerprint(), false, new LinkedHashSet<>()));
+                request.getIdempotencyKey(), _ -> new Entry(request.getFingerprint(), new LinkedHashSet<>()));
     }
 
     /** If a failover loses the last part, the request counts as unanswered and its repetition replaces the others. */

@@ -9,8 +9,9 @@ import io.edgebid.core.model.Timing;
 import io.edgebid.core.negotiation.CapacityPolicy;
 import io.edgebid.core.negotiation.ClaimTable;
 import io.edgebid.core.negotiation.Demand;
-import io.edgebid.core.origin.Move;
-import io.edgebid.core.origin.MoveCoordinator;
+import io.edgebid.core.origin.Origin;
+import io.edgebid.core.origin.SiteFinder;
+import io.edgebid.core.origin.SiteSearch;
 import io.edgebid.core.proto.MoveCause;
 import io.edgebid.core.proto.Reservation;
 import io.edgebid.core.proto.TaskSpec;
@@ -39,15 +40,15 @@ public final class CapacityReclaimer {
     private static final long MIN_TIME_LEFT = Timing.fromMillis(150);
 
     private static final class Waiter {
-        final Move move;
+        final SiteSearch search;
         final TaskSpec spec;
         final long startNanos;
         final List<Plan> startedPlans = new ArrayList<>();
 
-        Waiter(Move move, long startNanos) {
+        Waiter(SiteSearch search, long startNanos) {
             this.startNanos = startNanos;
-            this.move = move;
-            this.spec = move.getDemand().spec();
+            this.search = search;
+            this.spec = search.getDemand().spec();
         }
     }
 
@@ -71,7 +72,7 @@ public final class CapacityReclaimer {
     private final LeaderContext context;
     private final CapacityPolicy capacity;
     private final ClaimTable claims;
-    private final MoveCoordinator moves;
+    private final SiteFinder finder;
     private final Evictions evictions;
     private final PlanBackoff backoff;
     private final List<Waiter> waiters = new ArrayList<>();
@@ -81,17 +82,13 @@ public final class CapacityReclaimer {
     private final ScanBudget scanBudget = new ScanBudget();
 
     public CapacityReclaimer(
-            LeaderContext context,
-            CapacityPolicy capacity,
-            ClaimTable claims,
-            MoveCoordinator moves,
-            Evictions evictions) {
+            LeaderContext context, CapacityPolicy capacity, ClaimTable claims, Origin origin, Evictions evictions) {
         this.context = context;
         this.capacity = capacity;
         this.claims = claims;
-        this.moves = moves;
+        this.finder = origin.getSiteFinder();
         this.evictions = evictions;
-        this.backoff = new PlanBackoff(context, moves);
+        this.backoff = new PlanBackoff(context, origin);
     }
 
     /**
@@ -99,7 +96,7 @@ public final class CapacityReclaimer {
      * each. Returns whether it started an eviction.
      */
     public boolean advance(Runnable afterEach) {
-        moves.takeUnplacedMoves().forEach(move -> waiters.add(new Waiter(move, context.getNowNanos())));
+        finder.takeUnplacedSearches().forEach(search -> waiters.add(new Waiter(search, context.getNowNanos())));
         if (waiters.isEmpty()) {
             return false;
         }
@@ -111,7 +108,7 @@ public final class CapacityReclaimer {
         int waitingCount = 0;
         for (Waiter waiter : waiters) {
             boolean evicting = false;
-            if (!waiter.move.isClosed() && !moves.placeLocally(waiter.move)) {
+            if (!waiter.search.isClosed() && !finder.placeLocally(waiter.search)) {
                 Plan plan = waitingCount < MAX_WAITING_COUNT ? findPlan(waiter, leaving) : null;
                 if (plan == null) {
                     refuse(waiter);
@@ -127,7 +124,7 @@ public final class CapacityReclaimer {
                 leaving = findLeaving();
             }
         }
-        waiters.removeIf(waiter -> waiter.move.isClosed());
+        waiters.removeIf(waiter -> waiter.search.isClosed());
         return evicted;
     }
 
@@ -154,7 +151,7 @@ public final class CapacityReclaimer {
         claims.addEvictionClaim(
                 plan.option().machine(),
                 Resources.of(waiter.spec).plus(new Resources(0, plan.option().addedWeightsMib(), 0)));
-        long cutoverNanos = waiter.move.getDemand().deadlineNanos() - Timing.HANDOVER_BUDGET;
+        long cutoverNanos = waiter.search.getDemand().deadlineNanos() - Timing.HANDOVER_BUDGET;
         plan.evicted()
                 .forEach(reservation -> evictions.evict(reservation, MoveCause.MOVE_CAUSE_MAKE_ROOM, cutoverNanos));
         if (plan.evicted().isEmpty()) {
@@ -170,7 +167,7 @@ public final class CapacityReclaimer {
             // One eviction can be refused while another of the same plan is still on its way.
             context.schedule(Timing.HOLD_TIMEOUT, () -> recordFailedPlans(waiter));
         }
-        moves.refuseUnplaced(waiter.move);
+        finder.refuseUnplaced(waiter.search);
     }
 
     private void recordFailedPlans(Waiter waiter) {
@@ -186,14 +183,14 @@ public final class CapacityReclaimer {
     }
 
     private @Nullable Plan findPlan(Waiter waiter, Leaving leaving) {
-        long timeLeftNanos = waiter.move.getDemand().deadlineNanos() - context.getNowNanos();
+        long timeLeftNanos = waiter.search.getDemand().deadlineNanos() - context.getNowNanos();
         if (timeLeftNanos <= 0) {
             return null;
         }
         Resources demand = Resources.of(waiter.spec);
         int priority = waiter.spec.getPriority();
         ResourcesByMachine claimed =
-                claims.sumClaims(priority, waiter.move.getDemand().cause());
+                claims.sumClaims(priority, waiter.search.getDemand().cause());
         Resources siteDeficit = demand.getShortfall(
                 capacity.getSiteRoom(priority, claimed).plus(leaving.resources().total()));
         Map<RoomOption, Resources> deficitsByOption = new LinkedHashMap<>();

@@ -2,25 +2,19 @@ package io.edgebid.core.policy;
 
 import io.edgebid.core.leader.LeaderContext;
 import io.edgebid.core.lease.WorkerLeases;
+import io.edgebid.core.model.Replies;
 import io.edgebid.core.negotiation.Demand;
 import io.edgebid.core.proto.MoveCause;
 import io.edgebid.core.proto.RefusalReason;
 import io.edgebid.core.proto.Reservation;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Set;
 
 /**
  * Moves all tasks off each node that has got SIGTERM, as a drain does but all at once. The node stops those that are
  * left when no more can move, or at its own deadline.
  */
 public final class Evacuator {
-    /** After these a later eviction is likely to succeed. */
-    private static final Set<RefusalReason> TRANSIENT_REASONS = Set.of(
-            RefusalReason.REFUSAL_REASON_TASK_BUSY,
-            RefusalReason.REFUSAL_REASON_OVERLOADED,
-            RefusalReason.REFUSAL_REASON_DEADLINE_EXCEEDED);
-
     private final LeaderContext context;
     private final WorkerLeases workers;
     private final Evictions evictions;
@@ -69,6 +63,6 @@ public final class Evacuator {
 
     private boolean isBlocked(Reservation reservation) {
         RefusalReason reason = evictions.findFailure(reservation, MoveCause.MOVE_CAUSE_DRAIN);
-        return reason != null && !TRANSIENT_REASONS.contains(reason) && !evictions.isOpen(reservation);
+        return reason != null && !Replies.isTransient(reason) && !evictions.isOpen(reservation);
     }
 }

@@ -48,17 +48,17 @@ public final class Evictions {
 
     private final LeaderContext context;
     private final PeerTable peers;
-    private final MovePlanner planner;
+    private final MoveScheduler scheduler;
     private final ExecutionSupervisor supervisor;
     private final ReservationTable reservations;
     private final Map<Long, OpenEviction> openByHoldId = new LinkedHashMap<>();
     private final Map<Long, Notice> noticesByHoldId = new HashMap<>();
     private final Map<FailureKey, Failure> failures = new LinkedHashMap<>();
 
-    public Evictions(LeaderContext context, PeerTable peers, MovePlanner planner, ExecutionSupervisor supervisor) {
+    public Evictions(LeaderContext context, PeerTable peers, MoveScheduler scheduler, ExecutionSupervisor supervisor) {
         this.context = context;
         this.peers = peers;
-        this.planner = planner;
+        this.scheduler = scheduler;
         this.supervisor = supervisor;
         this.reservations = context.getLedger().getReservations();
     }
@@ -72,7 +72,9 @@ public final class Evictions {
 
     public void handleNotice(String origin, MoveNotice notice) {
         Reservation reservation = reservations.findByAttempt(origin, notice.getAttempt());
-        if (reservation != null) {
+        if (reservation != null && notice.getWithdrawn()) {
+            noticesByHoldId.remove(reservation.getHoldId());
+        } else if (reservation != null) {
             long nowNanos = context.getNowNanos();
             noticesByHoldId.put(reservation.getHoldId(), new Notice(nowNanos + notice.getRemainingNanos(), nowNanos));
             OpenEviction open = openByHoldId.remove(reservation.getHoldId());
@@ -142,8 +144,7 @@ public final class Evictions {
         }
         TaskRecord task =
                 context.getLedger().getTasks().findById(reservation.getSpec().getId());
-        return task != null
-                && (MovePlanner.canAdvanceCutover(task, cause) || planner.findRefusalReason(task, cause) == null);
+        return task != null && scheduler.findEvictionRefusal(task, cause) == null;
     }
 
     /** Returns whether the origin is looking for the task's winner, or that winner is preparing. */

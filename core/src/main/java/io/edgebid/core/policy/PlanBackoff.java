@@ -3,7 +3,7 @@ package io.edgebid.core.policy;
 import io.edgebid.core.leader.LeaderContext;
 import io.edgebid.core.ledger.TaskTable;
 import io.edgebid.core.model.Timing;
-import io.edgebid.core.origin.MoveCoordinator;
+import io.edgebid.core.origin.Origin;
 import io.edgebid.core.proto.FailedRoomPlan;
 import io.edgebid.core.proto.TaskRecord;
 import io.edgebid.core.proto.TaskState;
@@ -22,12 +22,12 @@ final class PlanBackoff {
     private record Failure(long epoch, int evictionCount, int failureCount, long timeNanos, long delayNanos) {}
 
     private final LeaderContext context;
-    private final MoveCoordinator moves;
+    private final Origin origin;
     private final Map<String, Failure> failuresByTaskId = new HashMap<>();
 
-    PlanBackoff(LeaderContext context, MoveCoordinator moves) {
+    PlanBackoff(LeaderContext context, Origin origin) {
         this.context = context;
-        this.moves = moves;
+        this.origin = origin;
         for (TaskRecord task : context.getLedger().getTasks().listPending()) {
             if (task.hasFailedRoomPlan()) {
                 FailedRoomPlan plan = task.getFailedRoomPlan();
@@ -76,7 +76,7 @@ final class PlanBackoff {
                         plan.getFailureCount(),
                         context.getNowNanos(),
                         delayNanos));
-        moves.recordFailedRoomPlan(task, plan);
+        origin.saveFailedRoomPlan(task, plan);
     }
 
     private boolean isObsolete(String taskId, Failure failure) {

@@ -3,13 +3,15 @@ package io.edgebid.core.policy;
 import io.edgebid.core.health.FailureHistories;
 import io.edgebid.core.leader.LeaderContext;
 import io.edgebid.core.ledger.Admission;
+import io.edgebid.core.model.Cutovers;
 import io.edgebid.core.model.Resources;
 import io.edgebid.core.model.SitePolicy;
 import io.edgebid.core.model.Timing;
+import io.edgebid.core.move.Input;
 import io.edgebid.core.negotiation.CapacityPolicy;
 import io.edgebid.core.negotiation.Demand;
 import io.edgebid.core.negotiation.SheddingState;
-import io.edgebid.core.origin.MoveCoordinator;
+import io.edgebid.core.origin.Origin;
 import io.edgebid.core.proto.MoveCause;
 import io.edgebid.core.proto.TaskRecord;
 import java.util.Comparator;
@@ -22,8 +24,8 @@ public final class ReturnPlanner {
     private final LeaderContext context;
     private final CapacityPolicy capacity;
     private final SheddingState shedding;
-    private final MoveCoordinator moves;
-    private final MovePlanner planner;
+    private final Origin origin;
+    private final MoveScheduler scheduler;
     private long dueNanos = Timing.NEVER;
 
     /** How many tasks may return now. The fraction carries over, so a rate may be under one a second. */
@@ -33,13 +35,13 @@ public final class ReturnPlanner {
             LeaderContext context,
             CapacityPolicy capacity,
             SheddingState shedding,
-            MoveCoordinator moves,
-            MovePlanner planner) {
+            Origin origin,
+            MoveScheduler scheduler) {
         this.context = context;
         this.capacity = capacity;
         this.shedding = shedding;
-        this.moves = moves;
-        this.planner = planner;
+        this.origin = origin;
+        this.scheduler = scheduler;
     }
 
     /** Starts the returns that are due, the most urgent task first, and runs {@code afterEach} after each. */
@@ -72,7 +74,9 @@ public final class ReturnPlanner {
         for (TaskRecord task : candidates) {
             Resources demand = allowance >= 1 && canReturn(task, remainingRoom) ? findNetDemand(task) : null;
             if (demand != null && demand.fitsIn(remainingRoom)) {
-                moves.relocate(task, MoveCause.MOVE_CAUSE_RETURN, _ -> {});
+                long cutoverNanos =
+                        context.getNowNanos() + Cutovers.getDefaultMaxPreparation(MoveCause.MOVE_CAUSE_RETURN);
+                origin.applyPolicy(task, new Input.Evicted(MoveCause.MOVE_CAUSE_RETURN, cutoverNanos), _ -> {});
                 afterEach.run();
                 remainingRoom = remainingRoom.minus(demand);
                 allowance--;
@@ -85,7 +89,7 @@ public final class ReturnPlanner {
         return !task.getFailures().getWidespread()
                 && !FailureHistories.suspectsSite(task.getFailures(), context.getSiteId())
                 && Resources.computeNetOfForwarding(task.getSpec()).fitsIn(room)
-                && planner.findRefusalReason(task, MoveCause.MOVE_CAUSE_RETURN) == null;
+                && scheduler.findRefusalReason(task, MoveCause.MOVE_CAUSE_RETURN) == null;
     }
 
     /** Returns what the return adds to the site, model weights included, or null if the site would decline it. */

@@ -8,7 +8,7 @@ import io.edgebid.core.ledger.ReservationTable;
 import io.edgebid.core.model.Resources;
 import io.edgebid.core.model.Timing;
 import io.edgebid.core.negotiation.CapacityPolicy;
-import io.edgebid.core.origin.MoveCoordinator;
+import io.edgebid.core.origin.Origin;
 import io.edgebid.core.origin.Placements;
 import io.edgebid.core.proto.MoveCause;
 import io.edgebid.core.proto.Reservation;
@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
 public final class Shedder {
     private final LeaderContext context;
     private final CapacityPolicy capacity;
-    private final MoveCoordinator moves;
+    private final Origin origin;
     private final Evictions evictions;
     private final ExecutionSupervisor supervisor;
     private final ReservationTable reservations;
@@ -37,13 +37,13 @@ public final class Shedder {
     public Shedder(
             LeaderContext context,
             CapacityPolicy capacity,
-            MoveCoordinator moves,
+            Origin origin,
             Evictions evictions,
             ExecutionSupervisor supervisor) {
         this.supervisor = supervisor;
         this.context = context;
         this.capacity = capacity;
-        this.moves = moves;
+        this.origin = origin;
         this.evictions = evictions;
         this.reservations = context.getLedger().getReservations();
     }
@@ -169,7 +169,7 @@ public final class Shedder {
         TaskRecord task = context.getLedger().getTasks().findById(taskId);
         return task != null
                 && Placements.matches(task.getPlacement(), context.getSiteId(), ReservationTable.toAttempt(reservation))
-                && moves.isMovable(task)
+                && origin.getPreconditions(task).canHandOver(/* replacing= */ false)
                 && !chosenTaskIds.contains(taskId);
     }
 

@@ -20,18 +20,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A fault occurs while a task stops for a move to the last free slot. The move's request is no longer refused. */
 class OrphanedHoldTest extends AbstractLongStopTest {
-    private static final class RefusedRequestException extends RuntimeException {
-        private static final long serialVersionUID = 1;
-
-        RefusedRequestException() {
-            super("the request was refused, and has stopped its task");
-        }
-    }
-
     @Test
     void updateIsNotRefusedForItsOwnHoldAtTheOrigin() {
         startTask(2, 0);
@@ -136,9 +127,6 @@ class OrphanedHoldTest extends AbstractLongStopTest {
 
     /** The host gives the stopped task up during the outage, so the task reaches its winner without a source. */
     @Test
-    @ExpectedToFail(
-            value = "Known issue: an expired hold refuses a request whose task has no source to resume at",
-            withExceptions = RefusedRequestException.class)
     void updateThatHasStoppedItsTaskIsNotRefusedAfterARestartOfTheWholeOrigin() {
         startCity(
                 CityFixture.builder()
@@ -163,9 +151,7 @@ class OrphanedHoldTest extends AbstractLongStopTest {
         city.advanceMillis(8000);
 
         assertThat(city.listExecutions(TASK)).hasSizeGreaterThan(1);
-        if (answer.getOutcome() == Outcome.OUTCOME_REFUSED) {
-            throw new RefusedRequestException();
-        }
+        assertThat(answer.getOutcome()).isEqualTo(Outcome.OUTCOME_PLACED);
     }
 
     private void assertOwedOffloadCompletes(Answer answer) {

@@ -176,9 +176,6 @@ class WorkingSourceTest extends AbstractUpdateTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "Known issue: a recall that takes over a preparation waits for it, even if its task is loading",
-            withExceptions = AssertionError.class)
     void recallThatTakesOverThePreparationOfALoadingTaskStartsAtOnce() {
         startReadyTask(createChat(), HOST);
         assertPreparing(city.awaitAnswer(startOffload(TASK, 1000)), HOST);

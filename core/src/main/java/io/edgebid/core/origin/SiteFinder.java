@@ -1,0 +1,282 @@
+package io.edgebid.core.origin;
+
+import static java.util.Objects.requireNonNull;
+
+import io.edgebid.core.health.FailureHistories;
+import io.edgebid.core.leader.LeaderContext;
+import io.edgebid.core.lease.WorkerLeases;
+import io.edgebid.core.ledger.Admission;
+import io.edgebid.core.ledger.TaskTable;
+import io.edgebid.core.model.Readiness;
+import io.edgebid.core.model.Timing;
+import io.edgebid.core.move.Allocation;
+import io.edgebid.core.move.Goal;
+import io.edgebid.core.move.Goal.Target;
+import io.edgebid.core.move.Input;
+import io.edgebid.core.move.Search;
+import io.edgebid.core.move.Search.Restriction;
+import io.edgebid.core.move.Task.Request;
+import io.edgebid.core.negotiation.CapacityPolicy;
+import io.edgebid.core.negotiation.Demand;
+import io.edgebid.core.negotiation.Manager;
+import io.edgebid.core.negotiation.NegotiationResult;
+import io.edgebid.core.negotiation.Refusals;
+import io.edgebid.core.proto.Announcement;
+import io.edgebid.core.proto.CandidateView;
+import io.edgebid.core.proto.DeclineReason;
+import io.edgebid.core.proto.FailureLocation;
+import io.edgebid.core.proto.Placement;
+import io.edgebid.core.proto.RefusalReason;
+import io.edgebid.core.proto.Reservation;
+import io.edgebid.core.proto.ReservationState;
+import io.edgebid.core.proto.TaskRecord;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Finds a winner for a {@link Search}: at this site, by a negotiation, or else by making room here. It moves nothing. */
+public final class SiteFinder {
+    /** The largest shed fits. */
+    private static final int MAX_SEARCH_COUNT = 10_000;
+
+    private final LeaderContext context;
+    private final Manager manager;
+    private final CapacityPolicy capacity;
+    private final WorkerLeases workers;
+    private final AdmissionQueue admission;
+    private final ForwardingUplink forwarding;
+    private final List<SiteSearch> unplacedSearches = new ArrayList<>();
+    private int searchCount;
+
+    SiteFinder(
+            LeaderContext context,
+            Manager manager,
+            CapacityPolicy capacity,
+            WorkerLeases workers,
+            AdmissionQueue admission,
+            ForwardingUplink forwarding) {
+        this.context = context;
+        this.manager = manager;
+        this.capacity = capacity;
+        this.workers = workers;
+        this.admission = admission;
+        this.forwarding = forwarding;
+    }
+
+    public int getSearchCount() {
+        return searchCount;
+    }
+
+    void startSearch(SiteSearch open) {
+        Request request = open.search.request();
+        if (++searchCount > MAX_SEARCH_COUNT) {
+            refuse(open, RefusalReason.REFUSAL_REASON_OVERLOADED);
+        } else if (request == null) {
+            findSite(open, /* admitted= */ true);
+        } else {
+            admission.enqueue(
+                    request.idempotencyKey(),
+                    open.search.spec().getPriority(),
+                    open.search.startNanos(),
+                    () -> findSite(open, /* admitted= */ true),
+                    () -> refuseUnadmitted(open));
+        }
+    }
+
+    void closeSearch(SiteSearch open) {
+        open.closed = true;
+        searchCount--;
+    }
+
+    /** Lists why each site that was asked, this one first, cannot take the task. */
+    List<CandidateView> listCandidates(SiteSearch closed) {
+        List<CandidateView> candidates = new ArrayList<>();
+        if (closed.localDecline != null) {
+            candidates.add(capacity.describeDecline(closed.search.spec(), closed.localDecline));
+        }
+        if (closed.result instanceof NegotiationResult.Refused refused) {
+            candidates.addAll(refused.candidates());
+        }
+        return candidates;
+    }
+
+    /**
+     * Returns the searches since the last call whose task runs nowhere and that no other site took. The caller must end
+     * each with {@link #placeLocally} or {@link #refuseUnplaced}.
+     */
+    public List<SiteSearch> takeUnplacedSearches() {
+        List<SiteSearch> taken = List.copyOf(unplacedSearches);
+        unplacedSearches.clear();
+        return taken;
+    }
+
+    /** Returns whether this site has room for the task, and if so awards it, or refuses it for the preferred version. */
+    public boolean placeLocally(SiteSearch open) {
+        Demand demand = open.getDemand();
+        Announcement.Builder terms = demand.createAnnouncement();
+        // A second try follows the refusal of the other sites.
+        Admission admitted = capacity.admit(
+                context.getSiteId(), terms.setLastResort(terms.getLastResort() || open.localDecline != null));
+        open.localDecline = admitted instanceof Admission.Declined(DeclineReason reason) ? reason : null;
+        if (open.localDecline == null && capacity.admitsPreferredSpec(context.getSiteId(), terms)) {
+            refuse(open, RefusalReason.REFUSAL_REASON_TASK_BUSY);
+        } else if (admitted instanceof Admission.Admitted(int machine)) {
+            // A task that runs nowhere is confirmed in this same transaction, so it needs no hold.
+            ReservationState state = getRow(open).hasPlacement()
+                    ? ReservationState.RESERVATION_STATE_AWARDED
+                    : ReservationState.RESERVATION_STATE_SUSPENDED;
+            Reservation reservation = context.writeReservation(
+                    capacity.assignMachine(context.createReservation(demand.spec(), state), machine, terms)
+                            .setCause(demand.cause()));
+            Allocation.Id id =
+                    new Allocation.Id(context.getSiteId(), reservation.getAttemptId(), reservation.getHoldId());
+            award(open, id, machine, 0, capacity.estimateReadiness(reservation));
+        }
+        return open.localDecline == null;
+    }
+
+    public void refuseUnplaced(SiteSearch open) {
+        refuse(
+                open,
+                open.result instanceof NegotiationResult.Refused refused
+                        ? Refusals.combineReasons(open.getDemand(), refused.reason(), open.localDecline)
+                        : RefusalReason.REFUSAL_REASON_NO_FORWARDING_UPLINK);
+    }
+
+    /** The open requests of an origin that is cut off wait for the network, so its refusal names that cause. */
+    private void refuseUnadmitted(SiteSearch open) {
+        if (manager.isCutOff()) {
+            findSite(open, /* admitted= */ false);
+        } else {
+            refuse(open, RefusalReason.REFUSAL_REASON_OVERLOADED);
+        }
+    }
+
+    private void findSite(SiteSearch open, boolean admitted) {
+        Demand demand = createDemand(open);
+        open.demand = demand;
+        String siteId = context.getSiteId();
+        if (siteId.equals(demand.targetSite())) {
+            if (!placeLocally(open)) {
+                awaitWorkerReports(open, () -> refuse(open, Refusals.combineReasons(demand, null, open.localDecline)));
+            }
+        } else if (demand.targetSite() != null || siteId.equals(demand.sourceSite()) || !placeLocally(open)) {
+            // A task that cannot leave must take no holds, or its retries could keep another task from the same room.
+            if (!forwarding.canLeave(getRow(open))) {
+                handleNoWinner(open);
+            } else if (admitted) {
+                manager.negotiate(demand, result -> handleResult(open, result));
+            } else {
+                handleResult(open, manager.explainCutOff(demand));
+            }
+        }
+    }
+
+    private Demand createDemand(SiteSearch open) {
+        Search search = open.search;
+        Goal goal = search.goal();
+        TaskRecord row = getRow(open);
+        TaskRecord.Builder announced = row.toBuilder().setSpec(search.spec());
+        if (search.restriction() != Restriction.DISTRICTS_OF_UPDATE) {
+            announced.clearOwedMove();
+        }
+        if (goal.spec() != null) {
+            announced.clearFailures();
+        }
+        for (Allocation failed : open.avoidedMachines) {
+            FailureHistories.addPenalty(
+                    announced.getFailuresBuilder(),
+                    FailureLocation.newBuilder()
+                            .setSite(failed.getSite())
+                            .setMachine(failed.machine())
+                            .build());
+        }
+        // A task at its origin has its periodic checkpoints in its reservation alone.
+        Reservation local = context.isLocal(row.getPlacement().getSite())
+                ? context.getLedger()
+                        .getReservations()
+                        .findByHoldId(row.getPlacement().getHoldId())
+                : null;
+        if (local != null) {
+            announced.setCheckpoint(local.getCheckpoint());
+        }
+        Demand anywhere = Demand.ofTask(announced.build(), goal.cause(), context.getSiteId(), 0);
+        Target target = goal.target();
+        Demand demand = new Demand(
+                anywhere.spec(),
+                goal.avoidedSite(),
+                search.startNanos() + Timing.DECISION_DEADLINE,
+                goal.cause(),
+                target == null ? null : target.site(),
+                target == null ? null : target.machine(),
+                anywhere.failures(),
+                null);
+        return search.restriction() == Restriction.YIELD_TO_STABLE ? demand.withPreferredSpec(row.getSpec()) : demand;
+    }
+
+    private void handleResult(SiteSearch open, NegotiationResult result) {
+        open.result = result;
+        if (result instanceof NegotiationResult.Awarded awarded) {
+            Placement winner = awarded.placement();
+            if (open.closed) {
+                context.send(
+                        winner.getSite(),
+                        Placements.createRelease(
+                                Placements.toAttempt(open.search.spec().getId(), winner)));
+            } else {
+                award(open, TaskCodec.decodeId(winner), winner.getMachine(), winner.getRttMs(), awarded.readiness());
+            }
+        } else if (!open.closed) {
+            awaitWorkerReports(open, () -> handleNoWinner(open));
+        }
+    }
+
+    /** A new leader does not know all of its room yet, so it tries a task that it has declined again before it gives up. */
+    private void awaitWorkerReports(SiteSearch open, Runnable onDeclined) {
+        if (open.localDecline == null || !workers.isAwaitingFirstReports()) {
+            onDeclined.run();
+            return;
+        }
+        context.schedule(Timing.TIMER_RESOLUTION, () -> {
+            if (!open.closed && !placeLocally(open)) {
+                awaitWorkerReports(open, onDeclined);
+            }
+        });
+    }
+
+    private void handleNoWinner(SiteSearch open) {
+        Demand demand = open.getDemand();
+        // No task is evicted for an update of one that runs.
+        if (demand.sourceSite() == null
+                && demand.allowsSite(context.getSite())
+                && !getRow(open).hasPlacement()) {
+            unplacedSearches.add(open);
+        } else if (!Demand.allowsLastResort(context.getSiteId(), open.localDecline, demand.createAnnouncement())
+                || !placeLocally(open)) {
+            refuseUnplaced(open);
+        }
+    }
+
+    private void award(SiteSearch open, Allocation.Id id, int machine, double rttMs, Readiness readiness) {
+        open.onResult.accept(
+                new Input.Awarded(id, machine, rttMs, readiness, open.result == null ? 0 : open.result.roundCount()));
+        Request request = open.search.request();
+        if (request != null
+                && !getRow(open).getPreparation().getSourceRunning()
+                && !getRow(open).hasRequest()) {
+            // It waits for its task's stop, unless it has been answered.
+            admission.recordStop(request.idempotencyKey(), rttMs);
+        }
+    }
+
+    private static void refuse(SiteSearch open, RefusalReason reason) {
+        if (!open.closed) {
+            open.onResult.accept(new Input.NotAwarded(reason));
+        }
+    }
+
+    private TaskRecord getRow(SiteSearch open) {
+        TaskTable tasks = context.getLedger().getTasks();
+        String taskId = open.search.spec().getId();
+        return tasks.containsLive(taskId) ? requireNonNull(tasks.findById(taskId)) : open.row;
+    }
+}

@@ -1,0 +1,57 @@
+# One reconciler for each task
+
+## The problem
+
+A model sorted the 226 bug files of release 0.5.0 by cause. The largest class, 48, came from how a move was written: as a procedure. Its state was in 25 fields of a row and about 20 maps
+in a leader's memory, and it passed through a dozen classes, each with its own timers. So a common fix was one more field, or one more place that repeats a message.
+Direct state transfer, small rows and site failover would each have had to change all of them.
+
+## The design
+
+`TaskReconciler.reconcileTask(task, progress, input, facts, now)` returns the next task and progress, effects, commands and the time of its next tick.
+
+| Part | Is |
+|---|---|
+| `Task` | What is stored: a stable spec, a pending move, and up to three allocations (current, winner, previous) |
+| `Goal` | The constraints on a new allocation. It is all that tells a submission, offload, recall, update, eviction and recovery apart |
+| `Progress` | All that only the leader knows about the task, as one value. A new leader starts from `Progress.NONE` |
+| `Facts` | What it reads about sites and the task's state |
+
+Four mechanisms each replace a family of special cases:
+
+1. **Commands follow from the state.** Each call derives the commands that the allocations need, and sends those that are new or overdue. That replaces five resend timers and the code for a host's new leader.
+2. **Timers follow from the rules.** A rule asks `hasReached(time)`, and the earliest time that has not come is the next tick. No rule can forget its timer.
+3. **Answers follow from the state.** A request is refused only while its task has not been asked to stop or start. That replaces the row's `early` and `stop_irreversible`.
+4. **Retries are a list of options**, such as the new version and then the old one. That replaces three sets of task ids, and the trial negotiations of a failed update, which `preferred_spec` has made unnecessary.
+
+## Options
+
+| Question | Chosen | Not chosen, and why |
+|---|---|---|
+| Where a host's report is merged | In the row, before the call, as in Nomad. The function sees a phase | In the function: endpoints, devices, texts and state versions would double its types, and it decides nothing by them |
+| A spec's type | The generated `TaskSpec`, as an immutable value; likewise three enums | A record copy: every new field would need a line in the codec, or be lost silently |
+| The typed task between calls | Decoded from the row for each input | Cached: other writers of the row would have to invalidate it |
+| A quick stop | A stage of its own | Always committing the winner first: one more commit and round trip for each ordinary move, and three events in place of one |
+| An automatic move's quick stop | Not stored | Stored like a request's: a leader of 0.5.0 would answer a request with an empty key, and it costs a row |
+| Finding a site | Outside, in `SiteFinder` | Inside: admission, negotiation and making room concern many tasks at once |
+
+## What the tests found
+
+The first run of the 1,605 simulated protocol tests had three failures that the new code caused. Each showed something that the old code got from its timing:
+
+| Failure | Cause | Fix |
+|---|---|---|
+| A cutover came 4.7 ms before its deadline | An exact timer on a fast clock. The old tick of 100 ms had hidden that | Deadlines end at a tick, so a burst's also share a wake-up |
+| A drain never moved a task whose recall kept failing | The source asked for no move for 2 s after a notice, and a retry waited at most 2 s. It had worked only while the tick delayed the retry | The origin withdraws the notice of a dropped winner |
+| An update during a cut was not prepared | A report from before the preparation ended it | Only a later report does |
+
+Then 800 random seeds passed, but `TaskReconcilerTest` failed in its first second: after a completion during an update's cutover, the winner got a suspend in place of its confirm.
+That test gives every input to every reachable state under each single fault, with no model of a host. It checks 3.2 million steps from 19,500 states in about 10 s.
+States that differ only in times, epochs or counters count as one, so it is no proof. Trying only the faults that a step asks about cut it from 9 million steps.
+
+Three known issues ended. Two were refusals after a stop, which rule 3 excludes. The third was a recall that took over the preparation of a task that was still loading: it now asks the same rule as any award.
+
+## A wrong guess: the size
+
+The aim was two thirds of the lines. The replaced classes had 3,985, and their successors have about as many: half in the function and its types, and half at the boundary.
+The rules shrank, but types, a codec and the facts are new. The old code had used the row as its model, and so needed none of them.
