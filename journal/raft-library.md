@@ -72,3 +72,32 @@ These were found in the trials or by reading the source, and have no separate me
 A wrong guess: a follower does not answer a snapshot below its commit index, which looked like a permanent stall. With
 the workaround disabled, 1,500 fault seeds still passed, and on a second reading only a delayed duplicate reaches that
 state. The workaround was removed.
+
+## Choosing again, for six voters and a pipelined log
+
+Two later designs need more than the adapter used: quorums of four that stay four while a replacement leaves five voters, and appends that do not wait for
+the previous one. The library must also hand over leadership on request, run in the simulator, and speak to nodes of release 0.5.0 during an upgrade.
+The table comes from each library's published sources. None of the three others was run again.
+
+| | MicroRaft 0.9 | Ratis 3.3.1 | SOFAJRaft 1.4.1 | kafka-raft 4.4.0 |
+|---|---|---|---|---|
+| Quorum of six voters; of five | **3**; 3 | 4; **3** | 4; **3** | 4; **3** |
+| Where that is decided | `RaftState`, a final class | `PeerConfiguration`, `LeaderStateImpl` | `Ballot`, `NodeImpl` | `LeaderState`, `EpochElection` |
+| Pipelined appends | No: one request for each follower | Not examined | Yes | No: followers fetch |
+| Source files that start threads; that read a system clock | The caller supplies both | 9; 11 | 30; 17 | 2; 0 |
+| Speaks to release 0.5.0 | Yes | No | No | No |
+
+No library has a setting for the quorum, so a change of library would not solve the first problem. Ratis and SOFAJRaft would end the simulator's determinism. Any of the three would need
+both libraries in one release, and a recovery to move each site from one to the other.
+
+| Option with MicroRaft | Verdict |
+|---|---|
+| Rewrite its two quorum methods at build time | It works, but adds a bytecode step to the build and ships a changed copy of another project's jar |
+| Replace it by an implementation of our own | It would save the codecs and corrections above, but gives up a tested election and snapshot protocol that 40,000 fault seeds have exercised |
+| **List vacancies among its voters** | A group of six has seven voters, of which one is no node and never answers. During a replacement it has two. A majority of seven is always four, and MicroRaft lowers its commit quorum only for an even count |
+
+Vacancies exist only inside the adapter's conversion of memberships: no file or message has one. The leader builds each change's resulting membership itself and appends it with `replicate`,
+since `changeMembership` would compute one without them. Their cost is one empty request that is built and dropped at each broadcast.
+
+Pipelining needs no change of the library either. Its followers accept any valid request, so the adapter moves a follower's next index for one call and lets MicroRaft build the request.
+Both techniques depend on this version's internals, like the rest of the adapter. Directed tests fail if a later version commits with three, or stops accepting such requests.

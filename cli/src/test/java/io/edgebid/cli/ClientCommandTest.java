@@ -3,6 +3,7 @@ package io.edgebid.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.edgebid.api.ClientConfig;
+import io.edgebid.api.RecoveryLoss;
 import io.edgebid.api.json.JsonFiles;
 import io.edgebid.core.proto.Answer;
 import io.edgebid.core.proto.ClientReply;
@@ -365,7 +366,7 @@ class ClientCommandTest implements NodeService {
     }
 
     @Override
-    public void forceRecovery(Consumer<RecoveryResult> onResult) {
+    public void forceRecovery(RecoveryLoss acceptedLoss, Consumer<RecoveryResult> onResult) {
         recoveryRequested = true;
         onResult.accept(new RecoveryResult(RecoveryResult.Status.RECOVERED, "recovered"));
     }

@@ -167,6 +167,7 @@ class OpenApiTest {
                 .containsExactlyInAnyOrder(
                         "TaskSubmission.kind",
                         "TaskSubmission.on_origin_unreachable",
+                        "RecoveryRequest.accept_loss",
                         "PlacementAnswer.outcome",
                         "Problem.outcome");
     }

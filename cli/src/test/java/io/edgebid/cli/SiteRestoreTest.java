@@ -1,6 +1,9 @@
 package io.edgebid.cli;
 
+import static io.edgebid.cli.CommandProcesses.runInProcess;
 import static io.edgebid.cli.CommandProcesses.waitUntil;
+import static java.nio.file.attribute.PosixFilePermission.OWNER_READ;
+import static java.nio.file.attribute.PosixFilePermission.OWNER_WRITE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.edgebid.api.PlacementAnswer;
@@ -18,6 +21,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Tag;
@@ -74,16 +78,66 @@ class SiteRestoreTest {
         startSite();
         moveTask();
 
-        // The documented procedure, with a backup that the node cannot recognize as a copy.
+        // A rollback of a whole disk, which the node cannot recognize as a copy.
         stopSite();
         deleteData();
         copyMachines("backup", "data", List.of("a.1"));
         Files.delete(directory.resolve("data/a.1/raft/stamp-ctime"));
-        Files.createFile(directory.resolve("data/a.1/restored"));
+        runSiteCommand(0, 1, "restore --in-place --accept-loss rollback");
         startSite();
         moveTask();
 
         assertThat(fencingTokens).isSorted().allMatch(token -> token < 1L << 53);
+    }
+
+    @Test
+    void siteThatHasLostEveryVoterRefusesToRecoverAndContinuesFromABackup() throws Exception {
+        city = new RunningCity(directory, 4, "127.0.0.1");
+        client = new SiteClient(transport, city.files.getAccess("a", Role.OPERATOR));
+        city.startNode(4);
+        Process standby = city.startNode(3);
+        startSite();
+        submitTask();
+        long firstToken = recordFencingToken();
+        Path archive = directory.resolve("a.zip");
+        assertThat(runSiteCommand(2, 3, "backup " + archive)).contains("has no log", "machines [0, 1, 2]");
+        assertThat(runSiteCommand(0, client.getSite().join().leader(), "backup " + archive))
+                .contains("site a as of");
+        assertThat(Files.getPosixFilePermissions(archive)).containsOnly(OWNER_READ, OWNER_WRITE);
+        stopSite();
+        deleteData();
+
+        String recovery = "site recover --force --site a --dir " + city.files.root() + "/clients/operator";
+        assertThat(runInProcess(2, recovery.split(" "))).contains("All of its tasks", "--accept-loss all_tasks");
+        assertThat(runSiteCommand(2, 3, "restore --accept-loss rollback " + archive))
+                .contains("machines [3] of site a are running");
+        standby.destroyForcibly().onExit().join();
+        assertThat(runSiteCommand(2, 3, "restore " + archive)).contains("--accept-loss rollback");
+        assertThat(directory.resolve("data/a.3/restored")).doesNotExist();
+        assertDamagedArchivesAreRefused(archive);
+        runSiteCommand(0, 3, "restore --accept-loss rollback " + archive);
+        city.startNode(3);
+        startSite();
+
+        assertThat(recordFencingToken()).isGreaterThan(firstToken);
+        moveTask();
+    }
+
+    private void assertDamagedArchivesAreRefused(Path archive) throws IOException {
+        byte[] content = Files.readAllBytes(archive);
+        byte[] flipped = content.clone();
+        // In the compressed data of the first entry.
+        flipped[50] ^= 1;
+        for (byte[] damaged : List.of(new byte[0], Arrays.copyOf(content, content.length / 2), flipped)) {
+            Path file = Files.write(directory.resolve("damaged.zip"), damaged);
+            assertThat(runSiteCommand(2, 3, "restore --accept-loss rollback " + file))
+                    .contains("damaged.zip");
+        }
+    }
+
+    private String runSiteCommand(int expectedExitCode, int node, String arguments) {
+        return runInProcess(
+                expectedExitCode, ("site " + arguments + " --config " + city.getConfigFile(node)).split(" "));
     }
 
     private void submitTask() {

@@ -22,6 +22,8 @@ import io.edgebid.api.PlacementAnswer;
 import io.edgebid.api.PromoteAnswer;
 import io.edgebid.api.PromoteRequest;
 import io.edgebid.api.RecoveryAnswer;
+import io.edgebid.api.RecoveryLoss;
+import io.edgebid.api.RecoveryRequest;
 import io.edgebid.api.RefusalListing;
 import io.edgebid.api.ShedAnswer;
 import io.edgebid.api.ShedRequest;
@@ -245,10 +247,16 @@ public final class SiteClient {
         return callLeader(DELETE, "/v1/sites/" + encodeId(siteId), null, generateKey(), SiteStatus.class);
     }
 
-    /** Restores a lost quorum from the reachable nodes, losing whatever only the missing voters stored. */
+    /** Restores a lost quorum from a current voter's log, losing whatever only the missing voters stored. */
     public CompletableFuture<RecoveryAnswer> recoverSite() {
+        return recoverSite(RecoveryLoss.NONE);
+    }
+
+    /** Restores a lost quorum from the newest reachable log. The site refuses if that loses more than {@code acceptedLoss}. */
+    public CompletableFuture<RecoveryAnswer> recoverSite(RecoveryLoss acceptedLoss) {
+        RecoveryRequest body = acceptedLoss == RecoveryLoss.NONE ? null : new RecoveryRequest(acceptedLoss);
         return executeCall(createCall(
-                POST, "/v1/site/recover", null, generateKey(), RecoveryAnswer.class, RetryPolicy.SEQUENTIAL));
+                POST, "/v1/site/recover", body, generateKey(), RecoveryAnswer.class, RetryPolicy.SEQUENTIAL));
     }
 
     /** Returns the health of the first node that answers. */

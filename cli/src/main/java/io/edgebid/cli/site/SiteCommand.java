@@ -2,6 +2,7 @@ package io.edgebid.cli.site;
 
 import io.edgebid.api.ExitCodes;
 import io.edgebid.api.RecoveryAnswer;
+import io.edgebid.api.RecoveryLoss;
 import io.edgebid.client.ClientTransport;
 import io.edgebid.client.SiteAccess;
 import java.io.IOException;
@@ -12,9 +13,20 @@ import picocli.CommandLine.Parameters;
 
 @Command(
         name = "site",
-        description = "Repairs what a site cannot heal by itself.",
-        subcommands = {SiteCommand.Recover.class, SiteCommand.Remove.class},
-        footer = {"%nExamples:", SiteCommand.Recover.EXAMPLE, SiteCommand.Remove.EXAMPLE})
+        description = "Backs up a site, and repairs what it cannot heal by itself.",
+        subcommands = {
+            BackupCommands.Backup.class,
+            BackupCommands.Restore.class,
+            SiteCommand.Recover.class,
+            SiteCommand.Remove.class
+        },
+        footer = {
+            "%nExamples:",
+            BackupCommands.Backup.EXAMPLE,
+            BackupCommands.Restore.EXAMPLE,
+            SiteCommand.Recover.EXAMPLE,
+            SiteCommand.Remove.EXAMPLE
+        })
 public final class SiteCommand {
     private static void requireConfirmation(boolean force, String risk) {
         if (!force) {
@@ -25,7 +37,8 @@ public final class SiteCommand {
     @Command(
             name = "recover",
             description = {
-                "Restores a site that has lost its quorum and a voter machine, from the nodes that remain.",
+                "Restarts a site that has lost its quorum and a voter machine, from the newest log that remains.",
+                "Refuses, and says what would be lost, unless that is a current voter's log.",
                 Recover.RISK
             },
             footer = {"%nExample:", Recover.EXAMPLE})
@@ -37,10 +50,17 @@ public final class SiteCommand {
         @Option(names = "--force", description = "Confirm that the missing voters are permanently stopped.")
         private boolean force;
 
+        @Option(
+                names = "--accept-loss",
+                paramLabel = "LOSS",
+                description = "'rollback' goes on from an outdated log, which loses later tasks and runs ended ones"
+                        + " again. 'all_tasks' goes on even with no log.")
+        private RecoveryLoss acceptedLoss = RecoveryLoss.NONE;
+
         @Override
         protected int runCommand(ClientTransport transport) throws IOException {
             requireConfirmation(force, RISK);
-            printResult(connectToSite(transport).recoverSite().join(), RecoveryAnswer::detail);
+            printResult(connectToSite(transport).recoverSite(acceptedLoss).join(), RecoveryAnswer::detail);
             return ExitCodes.SUCCESS;
         }
     }

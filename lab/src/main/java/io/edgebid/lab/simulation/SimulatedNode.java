@@ -1,6 +1,7 @@
 package io.edgebid.lab.simulation;
 
 import io.edgebid.api.NodeHealth;
+import io.edgebid.api.RecoveryLoss;
 import io.edgebid.core.leader.MoveDurationListener;
 import io.edgebid.core.model.Directory;
 import io.edgebid.core.model.FrameLimits;
@@ -238,7 +239,7 @@ public final class SimulatedNode {
     /** Gives the operator's order to recover without a quorum. */
     public void forceRecovery(Consumer<RecoveryResult> onResult) {
         Node node = process.node;
-        process.loop.execute(() -> node.forceRecovery(onResult));
+        process.loop.execute(() -> node.forceRecovery(RecoveryLoss.ALL_TASKS, onResult));
     }
 
     /** Sends a request to this node alone. {@code onReply} runs at most once, and never inside this call. */

@@ -4,6 +4,7 @@ import static io.edgebid.lab.simulation.CityFixture.createTask;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.edgebid.api.RecoveryLoss;
 import io.edgebid.core.proto.ClientReply;
 import io.edgebid.core.proto.ClientRequest;
 import io.edgebid.core.proto.TaskState;
@@ -96,7 +97,7 @@ class DelayedCancelTest extends AbstractUpdateTest implements NodeService {
     }
 
     @Override
-    public void forceRecovery(Consumer<RecoveryResult> onResult) {
+    public void forceRecovery(RecoveryLoss acceptedLoss, Consumer<RecoveryResult> onResult) {
         throw new UnsupportedOperationException("the test sends only cancels");
     }
 }

@@ -13,6 +13,8 @@ import io.edgebid.api.NodeHealth;
 import io.edgebid.api.ProblemType;
 import io.edgebid.api.PromoteRequest;
 import io.edgebid.api.RecoveryAnswer;
+import io.edgebid.api.RecoveryLoss;
+import io.edgebid.api.RecoveryRequest;
 import io.edgebid.api.ShedRequest;
 import io.edgebid.api.TaskIds;
 import io.edgebid.api.TaskSubmission;
@@ -195,6 +197,8 @@ final class ApiRoutes {
     }
 
     private void recoverSite(ApiRequest request, Responder responder) {
+        RecoveryLoss acceptedLoss =
+                request.hasBody() ? request.parseBody(RecoveryRequest.class).acceptLoss() : null;
         request.rejectUnparsedInput();
         if (request.computeAgeNanos() > Gateway.MAX_RETRY_AGE) {
             responder.sendProblem(
@@ -202,7 +206,7 @@ final class ApiRoutes {
                             "the request has waited at this node for more than 2 s; check the site's status before trying again"));
             return;
         }
-        service.forceRecovery(result -> {
+        service.forceRecovery(acceptedLoss == null ? RecoveryLoss.NONE : acceptedLoss, result -> {
             switch (result.status()) {
                 case RECOVERED -> responder.sendJson(new RecoveryAnswer(result.detail()));
                 case REFUSED -> responder.sendProblem(ProblemType.RECOVERY_REFUSED.createProblem(result.detail()));

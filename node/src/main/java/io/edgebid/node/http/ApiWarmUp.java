@@ -3,6 +3,7 @@ package io.edgebid.node.http;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.edgebid.api.ApiHeaders;
+import io.edgebid.api.RecoveryLoss;
 import io.edgebid.api.TaskKind;
 import io.edgebid.api.TaskSubmission;
 import io.edgebid.api.json.Json;
@@ -123,7 +124,7 @@ final class ApiWarmUp implements NodeService {
     }
 
     @Override
-    public void forceRecovery(Consumer<RecoveryResult> onResult) {
+    public void forceRecovery(RecoveryLoss acceptedLoss, Consumer<RecoveryResult> onResult) {
         throw new UnsupportedOperationException("the warm-up does not request recovery");
     }
 }

@@ -72,8 +72,14 @@ final class GroupRecovery {
         return searching;
     }
 
-    /** Lets this node recover without the missing nodes for a short time from {@code orderNanos}. The operator's node keeps renewing it. */
-    void permitForcedRecovery(long orderNanos) {
+    /**
+     * Lets this node recover without the missing nodes for a short time from {@code orderNanos}. The operator's node keeps
+     * renewing it. A log that ends before {@code minPosition} would lose more than the operator has accepted.
+     */
+    void permitForcedRecovery(long orderNanos, LogPosition minPosition) {
+        if (LogOrder.isNewer(minPosition, local.getStore().getPosition())) {
+            return;
+        }
         forcedUntilNanos =
                 Math.max(forcedUntilNanos, Math.min(orderNanos, local.getLoop().nanoTime()) + FORCE_LIFETIME_NANOS);
     }

@@ -347,10 +347,23 @@ final class LogStore {
         return record.build();
     }
 
+    /** Returns where a log that ended at {@code position} ends after {@code record}. */
+    static LogPosition advancePosition(LogPosition position, LogFileRecord record) {
+        LogPosition start = record.hasSnapshotPosition() ? record.getSnapshotPosition() : position;
+        if (record.getEntriesCount() == 0) {
+            return start;
+        }
+        RaftEntry last = record.getEntriesList().getLast();
+        return start.toBuilder()
+                .setTerm(last.getTerm())
+                .setIndex(last.getIndex())
+                .build();
+    }
+
     private void trackRecord(LogFileRecord record) {
+        position = advancePosition(position, record);
         if (record.hasSnapshotPosition()) {
-            position = record.getSnapshotPosition();
-            snapshotIndex = position.getIndex();
+            snapshotIndex = record.getSnapshotPosition().getIndex();
             snapshotBytes = 0;
             entryBytes = 0;
             memberships.clear();
@@ -366,11 +379,6 @@ final class LogStore {
                     memberships.add(entry.getMembershipChange().getResult());
                 }
             }
-            RaftEntry last = entries.getLast();
-            position = position.toBuilder()
-                    .setTerm(last.getTerm())
-                    .setIndex(last.getIndex())
-                    .build();
             entryBytes += record.getSerializedSize();
         }
     }

@@ -90,6 +90,7 @@ final class MessageValidator {
         checkGroup(status.getGroup(), 0);
         checkPosition(status.getPosition());
         checkPosition(status.getFinalPosition());
+        checkPosition(status.getMinForcedPosition());
         checkGroup(status.getFence().getGroup(), 0);
         checkPosition(status.getFence().getPosition());
         status.getFence().getNodesList().forEach(MessageValidator::checkNode);

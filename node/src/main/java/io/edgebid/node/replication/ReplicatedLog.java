@@ -1,6 +1,7 @@
 package io.edgebid.node.replication;
 
 import com.google.protobuf.ByteString;
+import io.edgebid.api.RecoveryLoss;
 import io.edgebid.core.model.Quorum;
 import io.edgebid.core.model.Site;
 import java.util.function.Consumer;
@@ -68,9 +69,9 @@ public interface ReplicatedLog extends Quorum {
 
     /**
      * Starts a new group from the newest log among the reachable nodes, on an operator's order, although a voter is
-     * missing. Refuses if the site has a quorum.
+     * missing. Refuses if the site has a quorum, or would lose more than {@code acceptedLoss}.
      */
-    void forceRecovery(Consumer<RecoveryResult> onResult);
+    void forceRecovery(RecoveryLoss acceptedLoss, Consumer<RecoveryResult> onResult);
 
     /** Hands over leadership if this node has it, closes the log, then runs {@code onStopped}. */
     void stop(Runnable onStopped);

@@ -5,14 +5,14 @@ import io.edgebid.node.proto.LogSource;
 import io.edgebid.node.proto.Member;
 import io.edgebid.node.proto.Membership;
 import io.edgebid.node.proto.PeerStatus;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 
 /** What the node with the newest log can tell, at one moment, about the disks of its site. */
 final class SiteDisks {
     private final LocalNode local;
-    private final Map<Integer, PeerStatus> statusesByNode = new HashMap<>();
+    private final NavigableMap<Integer, PeerStatus> statusesByNode = new TreeMap<>();
     private final List<Integer> voters;
 
     SiteDisks(LocalNode local, StatusTable peers) {
@@ -24,6 +24,11 @@ final class SiteDisks {
                 .flatMap(membership -> membership.getVotersList().stream())
                 .map(Member::getNode)
                 .toList();
+    }
+
+    /** Includes this node's. */
+    NavigableMap<Integer, PeerStatus> getStatuses() {
+        return statusesByNode;
     }
 
     List<Integer> listAbsentNodes() {

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.DiscardUnknownFieldsParser;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Parser;
+import io.edgebid.api.RecoveryLoss;
 import io.edgebid.core.model.NodeId;
 import io.edgebid.core.model.Site;
 import io.edgebid.core.model.Timing;
@@ -213,7 +214,8 @@ public final class SiteLog implements ReplicatedLog {
                     recovery.permitForcedRecovery(
                             status.hasEchoNanos()
                                     ? status.getEchoNanos()
-                                    : local.getLoop().nanoTime());
+                                    : local.getLoop().nanoTime(),
+                            status.getMinForcedPosition());
                 case RECORD_FINAL_POSITION -> local.recordFinalPosition(sender, status.getPosition());
                 case REPORT_UNREACHABLE_LEADER -> reachability.handleReport();
                 case TRANSFER_LEADERSHIP -> offerLeadership(sender.node());
@@ -344,8 +346,8 @@ public final class SiteLog implements ReplicatedLog {
     }
 
     @Override
-    public void forceRecovery(Consumer<RecoveryResult> onResult) {
-        loop.execute(new ForcedRecovery(local, peers, recovery, onResult)::pollSite);
+    public void forceRecovery(RecoveryLoss acceptedLoss, Consumer<RecoveryResult> onResult) {
+        loop.execute(new ForcedRecovery(local, peers, recovery, acceptedLoss, this::scheduleTick, onResult)::pollSite);
     }
 
     @Override

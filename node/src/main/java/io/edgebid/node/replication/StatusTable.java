@@ -61,8 +61,11 @@ final class StatusTable {
     }
 
     void expireStatuses() {
-        long nowNanos = loop.nanoTime();
-        peersByNode.values().removeIf(peer -> nowNanos - peer.receivedNanos() > STATUS_LIFETIME_NANOS);
+        expireStatuses(loop.nanoTime() - STATUS_LIFETIME_NANOS);
+    }
+
+    void expireStatuses(long minReceivedNanos) {
+        peersByNode.values().removeIf(peer -> peer.receivedNanos() < minReceivedNanos);
     }
 
     Optional<ReceivedStatus> findPeer(int node) {

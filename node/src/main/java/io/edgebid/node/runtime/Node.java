@@ -1,5 +1,6 @@
 package io.edgebid.node.runtime;
 
+import io.edgebid.api.RecoveryLoss;
 import io.edgebid.core.controller.SiteController;
 import io.edgebid.core.gateway.Gateway;
 import io.edgebid.core.gateway.LeaderClock;
@@ -324,8 +325,8 @@ public final class Node implements NodeService, PausableNode, FrameReceiver {
     }
 
     @Override
-    public void forceRecovery(Consumer<ReplicatedLog.RecoveryResult> onResult) {
-        log.forceRecovery(onResult);
+    public void forceRecovery(RecoveryLoss acceptedLoss, Consumer<ReplicatedLog.RecoveryResult> onResult) {
+        log.forceRecovery(acceptedLoss, onResult);
     }
 
     private void startLeading(Ledger ledger) {

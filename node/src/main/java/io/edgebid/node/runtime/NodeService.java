@@ -1,5 +1,6 @@
 package io.edgebid.node.runtime;
 
+import io.edgebid.api.RecoveryLoss;
 import io.edgebid.core.proto.ClientReply;
 import io.edgebid.core.proto.ClientRequest;
 import io.edgebid.node.replication.ReplicatedLog;
@@ -32,5 +33,5 @@ public interface NodeService {
     }
 
     /** See {@link ReplicatedLog#forceRecovery}. */
-    void forceRecovery(Consumer<ReplicatedLog.RecoveryResult> onResult);
+    void forceRecovery(RecoveryLoss acceptedLoss, Consumer<ReplicatedLog.RecoveryResult> onResult);
 }

@@ -1,10 +1,10 @@
 package io.edgebid.node.server;
 
+import static io.edgebid.node.storage.FileDisk.syncPath;
 import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 
 import io.edgebid.node.config.SecretFiles;
 import java.io.IOException;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
@@ -44,12 +44,6 @@ record CopyDetector(Path directory) {
         syncPath(getStampFile());
         SecretFiles.writeSecret(getTimeFile(), readChangeTime() + "\n");
         syncPath(directory);
-    }
-
-    static void syncPath(Path path) throws IOException {
-        try (FileChannel channel = FileChannel.open(path)) {
-            channel.force(true);
-        }
     }
 
     private Instant readRecordedTime() throws IOException {

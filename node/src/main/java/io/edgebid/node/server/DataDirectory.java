@@ -19,7 +19,6 @@ import org.slf4j.LoggerFactory;
 /** A data directory that belongs to one node and is locked by this process. The lock ends with the process. */
 final class DataDirectory implements Closeable {
     private static final Logger LOG = LoggerFactory.getLogger(DataDirectory.class);
-    private static final String RESTORED_FILE_NAME = "restored";
 
     private final Path directory;
     private final CopyDetector copyDetector;
@@ -27,7 +26,7 @@ final class DataDirectory implements Closeable {
 
     DataDirectory(Path directory, DataOwner owner) throws IOException {
         this.directory = directory;
-        this.copyDetector = new CopyDetector(directory.resolve("raft"));
+        this.copyDetector = new CopyDetector(directory.resolve(NodeData.LOG_DIRECTORY_NAME));
         if (Files.exists(directory) && !Files.isDirectory(directory)) {
             throw new InvalidInputException(directory, "data_directory must be a directory");
         }
@@ -48,12 +47,12 @@ final class DataDirectory implements Closeable {
     /** Opens the log's directory, after recording that it was copied or that the operator has marked it as restored. */
     Disk openDisk() throws IOException {
         Disk disk = new FileDisk(copyDetector.directory());
-        Path marker = directory.resolve(RESTORED_FILE_NAME);
+        Path marker = directory.resolve(NodeData.RESTORED_FILE_NAME);
         if (Files.exists(marker)) {
             if (!LogSources.markLog(disk, LogSource.LOG_SOURCE_RESTORED)) {
                 throw new InvalidInputException(
                         marker,
-                        "the data directory is marked as restored, but %s has no log: unpack the backup there, or delete the mark"
+                        "the data directory is marked as restored, but %s has no log: run 'edgebid site restore' again, or delete the mark"
                                 .formatted(copyDetector.directory()));
             }
             LOG.warn("{} was restored: unless another node has a newer log, the site continues from it", directory);
@@ -61,7 +60,7 @@ final class DataDirectory implements Closeable {
             LOG.warn("{} is a copy: if most voters have a copied or empty disk, that counts as a restore", directory);
         }
         Files.deleteIfExists(marker);
-        CopyDetector.syncPath(directory);
+        FileDisk.syncPath(directory);
         copyDetector.renewStamp();
         return disk;
     }
@@ -87,7 +86,7 @@ final class DataDirectory implements Closeable {
         for (Path path = directory.toRealPath();
                 path != null && Files.isReadable(path) && device.equals(Files.getAttribute(path, "unix:dev"));
                 path = path.getParent()) {
-            CopyDetector.syncPath(path);
+            FileDisk.syncPath(path);
         }
     }
 }

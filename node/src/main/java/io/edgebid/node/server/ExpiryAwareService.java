@@ -1,6 +1,7 @@
 package io.edgebid.node.server;
 
 import io.edgebid.api.NodeHealth.Reason;
+import io.edgebid.api.RecoveryLoss;
 import io.edgebid.core.proto.ClientReply;
 import io.edgebid.core.proto.ClientRequest;
 import io.edgebid.node.replication.ReplicatedLog;
@@ -31,7 +32,7 @@ record ExpiryAwareService(NodeService node, BooleanSupplier isExpired) implement
     }
 
     @Override
-    public void forceRecovery(Consumer<ReplicatedLog.RecoveryResult> onResult) {
-        node.forceRecovery(onResult);
+    public void forceRecovery(RecoveryLoss acceptedLoss, Consumer<ReplicatedLog.RecoveryResult> onResult) {
+        node.forceRecovery(acceptedLoss, onResult);
     }
 }

@@ -1,6 +1,7 @@
 package io.edgebid.node.server;
 
 import io.edgebid.api.NodeHealth.Reason;
+import io.edgebid.api.RecoveryLoss;
 import io.edgebid.core.proto.ClientReply;
 import io.edgebid.core.proto.ClientRequest;
 import io.edgebid.node.platform.EventLoop;
@@ -50,8 +51,8 @@ final class ServiceBridge implements NodeService {
     }
 
     @Override
-    public void forceRecovery(Consumer<ReplicatedLog.RecoveryResult> onResult) {
-        toNode.sendTask(() -> node.forceRecovery(result -> returnResult(result, onResult)));
+    public void forceRecovery(RecoveryLoss acceptedLoss, Consumer<ReplicatedLog.RecoveryResult> onResult) {
+        toNode.sendTask(() -> node.forceRecovery(acceptedLoss, result -> returnResult(result, onResult)));
     }
 
     /** Called on the node's loop. Runs {@code task} on the API's, after every reply given so far. */

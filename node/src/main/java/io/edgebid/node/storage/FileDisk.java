@@ -39,11 +39,12 @@ public final class FileDisk implements Disk {
             createDirectory(parent);
             Files.createDirectories(
                     path, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
-            forceDirectory(parent);
+            syncPath(parent);
         }
     }
 
-    private static void forceDirectory(Path path) throws IOException {
+    /** Makes a file's content or a directory's entries durable. */
+    public static void syncPath(Path path) throws IOException {
         try (FileChannel channel = FileChannel.open(path, READ)) {
             channel.force(true);
         }
@@ -73,7 +74,7 @@ public final class FileDisk implements Disk {
 
     @Override
     public void syncDirectory() throws IOException {
-        forceDirectory(directory);
+        syncPath(directory);
     }
 
     @Override

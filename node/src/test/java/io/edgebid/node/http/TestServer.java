@@ -2,6 +2,7 @@ package io.edgebid.node.http;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.edgebid.api.RecoveryLoss;
 import io.edgebid.core.proto.Answer;
 import io.edgebid.core.proto.ClientReply;
 import io.edgebid.core.proto.ClientRequest;
@@ -130,7 +131,7 @@ final class TestServer implements NodeService, AutoCloseable {
     }
 
     @Override
-    public void forceRecovery(Consumer<RecoveryResult> onResult) {
+    public void forceRecovery(RecoveryLoss acceptedLoss, Consumer<RecoveryResult> onResult) {
         onResult.accept(recoveryResult);
     }
 

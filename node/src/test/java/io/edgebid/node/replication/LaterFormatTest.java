@@ -2,6 +2,7 @@ package io.edgebid.node.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.edgebid.api.RecoveryLoss;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -75,7 +76,7 @@ class LaterFormatTest {
                 .forEach(index -> site.nodes.get(index).crash());
         site.runFor(2000);
 
-        survivor.log.forceRecovery(_ -> {});
+        survivor.log.forceRecovery(RecoveryLoss.NONE, _ -> {});
 
         AtomicInteger maxVersion = new AtomicInteger();
         site.runUntil(10_000, () -> {

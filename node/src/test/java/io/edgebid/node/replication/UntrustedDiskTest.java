@@ -2,6 +2,7 @@ package io.edgebid.node.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.edgebid.api.RecoveryLoss;
 import io.edgebid.core.model.GroupEpochs;
 import io.edgebid.lab.disk.MemoryDisk;
 import io.edgebid.node.proto.LogSource;
@@ -31,7 +32,7 @@ class UntrustedDiskTest {
 
         assertNoLeader();
 
-        site.nodes.get(0).log.forceRecovery(_ -> {});
+        site.nodes.get(0).log.forceRecovery(RecoveryLoss.NONE, _ -> {});
         assertRecovered(1);
     }
 

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 
 import com.google.protobuf.ByteString;
+import io.edgebid.api.RecoveryLoss;
 import io.edgebid.lab.disk.MemoryDisk;
 import io.edgebid.node.proto.PeerStatus;
 import io.edgebid.node.proto.ReplicationMessage;
@@ -40,7 +41,7 @@ class VoterRestartTest {
 
     private RecoveryResult forceRecovery(int node) {
         List<RecoveryResult> results = new ArrayList<>();
-        site.nodes.get(node).log.forceRecovery(results::add);
+        site.nodes.get(node).log.forceRecovery(RecoveryLoss.NONE, results::add);
         site.runUntil(6000, () -> !results.isEmpty());
         return results.getFirst();
     }
@@ -78,7 +79,7 @@ class VoterRestartTest {
             site.restartNode(0, new MemoryDisk());
             site.restartNode(1, new MemoryDisk());
             site.restartNode(2);
-            forceRecovery(2);
+            site.nodes.get(2).log.forceRecovery(RecoveryLoss.ROLLBACK, _ -> {});
             assertEntryCount(10);
         }
     }
@@ -255,7 +256,7 @@ class VoterRestartTest {
         site.nodes.stream().filter(node -> node.index != 2).forEach(SimulatedNode::crash);
         site.nodes.get(2).syncNanos = 1500 * SimulatedSite.MILLISECOND;
         List<RecoveryResult> results = new ArrayList<>();
-        site.nodes.get(2).log.forceRecovery(results::add);
+        site.nodes.get(2).log.forceRecovery(RecoveryLoss.NONE, results::add);
         site.runUntil(20_000, () -> !results.isEmpty());
         site.nodes.get(2).syncNanos = 0;
 
@@ -274,7 +275,7 @@ class VoterRestartTest {
             orders.add(message);
             return ByteString.EMPTY;
         };
-        site.nodes.get(5).log.forceRecovery(_ -> {});
+        site.nodes.get(5).log.forceRecovery(RecoveryLoss.NONE, _ -> {});
         site.runUntil(2000, () -> orders.size() >= 3);
         site.nodes.get(5).crash();
         site.runFor(10_000);
@@ -290,7 +291,7 @@ class VoterRestartTest {
     void nodeThatIsPausedInARecoveryGivesUp() {
         site.nodes.subList(0, 2).forEach(SimulatedNode::crash);
         List<RecoveryResult> results = new ArrayList<>();
-        site.nodes.get(2).log.forceRecovery(results::add);
+        site.nodes.get(2).log.forceRecovery(RecoveryLoss.NONE, results::add);
         site.runFor(300);
 
         site.nodes.get(2).pause(10_000 * SimulatedSite.MILLISECOND);

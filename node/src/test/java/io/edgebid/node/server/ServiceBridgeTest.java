@@ -2,6 +2,7 @@ package io.edgebid.node.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.edgebid.api.RecoveryLoss;
 import io.edgebid.core.proto.ClientReply;
 import io.edgebid.core.proto.ClientRequest;
 import io.edgebid.node.replication.ReplicatedLog.RecoveryResult;
@@ -48,7 +49,7 @@ class ServiceBridgeTest implements NodeService {
     }
 
     @Override
-    public void forceRecovery(Consumer<RecoveryResult> onResult) {
+    public void forceRecovery(RecoveryLoss acceptedLoss, Consumer<RecoveryResult> onResult) {
         throw new UnsupportedOperationException();
     }
 }

@@ -3,6 +3,7 @@ package io.edgebid.lab.protocol.fuzz;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.edgebid.api.RecoveryLoss;
 import io.edgebid.core.model.NodeId;
 import io.edgebid.core.proto.ClientReply;
 import io.edgebid.core.proto.ClientRequest;
@@ -105,7 +106,7 @@ class ReplyFuzzTest implements NodeService {
     }
 
     @Override
-    public void forceRecovery(Consumer<RecoveryResult> onResult) {
+    public void forceRecovery(RecoveryLoss acceptedLoss, Consumer<RecoveryResult> onResult) {
         onResult.accept(new RecoveryResult(RecoveryResult.Status.REFUSED, "the site has a quorum"));
     }
 }
