@@ -11,12 +11,6 @@ import java.util.SequencedMap;
 
 /** Gives a task a checkpoint error while its large states reach its origin too slowly for a crash to lose only 10 s. */
 final class CopyDelays {
-    private static final String DELAY_ERROR = "its origin's copy of its checkpoint is behind, so the loss of its host"
-            + " may lose more than 10 s: large checkpoints exceed the host's checkpoint_rate_mbps, or a link or disk is slow";
-
-    /** What is left of the 10 s after the interval between a task's blobs, their copies at the host, and a renewal. */
-    private static final long MAX_DELAY = Timing.fromMillis(5000);
-
     /** @param sinceNanos the origin has had every state that its host reported before this */
     private record Delay(long sinceNanos, long reportNanos) {}
 
@@ -43,7 +37,7 @@ final class CopyDelays {
             delaysByPlacement.pollFirstEntry();
         }
         PlacementKey key = PlacementKey.of(status);
-        boolean shown = task.getCheckpointError().equals(DELAY_ERROR);
+        boolean shown = task.getCheckpointError().equals(Checkpoints.COPY_DELAY_ERROR);
         Delay delay = delaysByPlacement.get(key);
         if (waiting) {
             // An earlier leader's error stands until a copy has arrived.
@@ -56,10 +50,10 @@ final class CopyDelays {
         }
         boolean delayed = delay == null
                 ? shown && !Checkpoints.hasState(status.getCheckpoint())
-                : nowNanos - delay.sinceNanos() > MAX_DELAY;
+                : nowNanos - delay.sinceNanos() > Checkpoints.MAX_COPY_DELAY;
         return status.getCheckpointError().isEmpty() && (delayed || shown)
                 ? status.toBuilder()
-                        .setCheckpointError(delayed ? DELAY_ERROR : "")
+                        .setCheckpointError(delayed ? Checkpoints.COPY_DELAY_ERROR : "")
                         .build()
                 : status;
     }

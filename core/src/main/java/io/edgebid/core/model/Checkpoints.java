@@ -25,6 +25,13 @@ public final class Checkpoints {
     public static final String LATE_STATE_ERROR =
             "it restarted from an older checkpoint, since its last state was on a node that was down or cut off";
 
+    public static final String COPY_DELAY_ERROR =
+            "its origin's copy of its checkpoint is behind, so the loss of its host"
+                    + " may lose more than 10 s: large checkpoints exceed the host's checkpoint_rate_mbps, or a link or disk is slow";
+
+    /** What is left of the 10 s after the interval between a task's blobs, their copies at the host, and a renewal. */
+    public static final long MAX_COPY_DELAY = Timing.fromMillis(5000);
+
     /** What a crash may lose. */
     private static final long MAX_LOSS_MS = 10_000;
 

@@ -2,6 +2,7 @@ package io.edgebid.core.peer;
 
 import io.edgebid.core.leader.LeaderContext;
 import io.edgebid.core.leader.SiteMessages;
+import io.edgebid.core.model.Formats;
 import io.edgebid.core.model.FrameLimits;
 import io.edgebid.core.model.Machine;
 import io.edgebid.core.model.Timing;
@@ -10,7 +11,10 @@ import io.edgebid.core.proto.LoadReport;
 import io.edgebid.core.proto.PlacementPhase;
 import io.edgebid.core.proto.SiteEnvelope;
 import io.edgebid.core.proto.SiteMessage;
+import io.edgebid.core.state.InlineStateQueue;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
@@ -31,6 +35,9 @@ public final class EnvelopeRouter {
     private final LeaderContext context;
     private final PeerTable peers;
     private final Function<String, LoadReport> reportSupplier;
+    private final InlineStateQueue states = new InlineStateQueue();
+    /** The sites that have sent states, and wait for an echo before they send more. */
+    private final Set<String> unacknowledgedSites = new LinkedHashSet<>();
 
     public EnvelopeRouter(LeaderContext context, PeerTable peers, Function<String, LoadReport> reportSupplier) {
         this.context = context;
@@ -53,6 +60,9 @@ public final class EnvelopeRouter {
                     && peer.getLatestTime().getTerm() == previousTerm) {
                 peers.addQueueingDelay(silenceNanos - peer.getRtt().getMedianNanos());
             }
+            // A state is acknowledged at once, so the echo's delay is a queue too: that of the peer's event loop.
+            states.recordAcknowledgement(
+                    peer.getId(), echo.getNanos(), Math.max(0, arrivalNanos - echo.getNanos()), context.getNowNanos());
             if (envelope.getEchoDelayNanos() <= MAX_ECHO_DELAY) {
                 long delayNanos = Timing.subtractDrift(envelope.getEchoDelayNanos());
                 long rttNanos = Math.max(0, arrivalNanos - echo.getNanos() - delayNanos);
@@ -60,9 +70,16 @@ public final class EnvelopeRouter {
                 peer.getRtt().addSample(echo.getNanos(), rttNanos, driftMarginNanos, newer && hasProbeReply(envelope));
             }
         }
-        return previousTerm == 0
+        if (InlineStateQueue.containsState(envelope.getMessagesList())) {
+            unacknowledgedSites.add(peer.getId());
+        }
+        boolean leaderChanged = previousTerm == 0
                 ? peer.getLeader() != previousLeader
                 : peer.getLatestTime().getTerm() != previousTerm;
+        if (leaderChanged) {
+            states.handleLeaderChange(peer.getId());
+        }
+        return leaderChanged;
     }
 
     /**
@@ -79,7 +96,7 @@ public final class EnvelopeRouter {
     /** Sends every message that waits for no commit. */
     public void flush(Supplier<List<Integer>> voters, LongSupplier clock, Sink sink) {
         SiteMessages messages = context.getSendableMessages();
-        if (messages.isEmpty()) {
+        if (messages.isEmpty() && states.isEmpty() && unacknowledgedSites.isEmpty()) {
             return;
         }
         SiteEnvelope.Builder header = SiteEnvelope.newBuilder()
@@ -92,21 +109,41 @@ public final class EnvelopeRouter {
             header.setPosition(context.getCommittedPosition());
         }
         messages.drain((site, siteMessages) -> {
-            context.setTime(clock.getAsLong());
-            header.setSent(LeaderTime.newBuilder()
-                    .setTerm(context.getLedger().getTerm())
-                    .setNanos(context.getNowNanos()));
-            for (int start = 0; start < siteMessages.size(); start += MAX_MESSAGES_PER_ENVELOPE) {
-                int end = Math.min(siteMessages.size(), start + MAX_MESSAGES_PER_ENVELOPE);
-                for (List<SiteMessage> part :
-                        FrameLimits.splitList(siteMessages.subList(start, end), FrameLimits.MAX_LIST_BYTES)) {
-                    send(peers.getPeer(site), header.clone(), part, sink);
-                }
-            }
+            stampHeader(header, clock);
+            // An older site acknowledges only with its next message.
+            boolean windowed = peers.getPeer(site).hasFormat(Formats.RELEASE_0_6);
+            sendAll(
+                    site,
+                    header,
+                    windowed ? states.filterMessages(site, siteMessages, context.getNowNanos()) : siteMessages,
+                    sink);
         });
+        stampHeader(header, clock);
+        states.takeMessages(context.getNowNanos(), messages::add);
+        messages.drain((site, siteMessages) -> sendAll(site, header, siteMessages, sink));
+        for (String site : List.copyOf(unacknowledgedSites)) {
+            send(peers.getPeer(site), header.clone(), List.of(), sink);
+        }
+    }
+
+    private void stampHeader(SiteEnvelope.Builder header, LongSupplier clock) {
+        context.setTime(clock.getAsLong());
+        header.setSent(
+                LeaderTime.newBuilder().setTerm(context.getLedger().getTerm()).setNanos(context.getNowNanos()));
+    }
+
+    private void sendAll(String site, SiteEnvelope.Builder header, List<SiteMessage> messages, Sink sink) {
+        for (int start = 0; start < messages.size(); start += MAX_MESSAGES_PER_ENVELOPE) {
+            int end = Math.min(messages.size(), start + MAX_MESSAGES_PER_ENVELOPE);
+            for (List<SiteMessage> part :
+                    FrameLimits.splitList(messages.subList(start, end), FrameLimits.MAX_LIST_BYTES)) {
+                send(peers.getPeer(site), header.clone(), part, sink);
+            }
+        }
     }
 
     private void send(Peer peer, SiteEnvelope.Builder envelope, List<SiteMessage> messages, Sink sink) {
+        unacknowledgedSites.remove(peer.getId());
         boolean background = true;
         boolean reportRequired = false;
         for (SiteMessage message : messages) {

@@ -181,6 +181,9 @@ final class BlobFetcher {
             } else {
                 fetch.timeoutCount++;
                 timeoutNanosBySource.put(fetch.sources.getFirst(), nowNanos);
+                if (fetch.sources.size() > 1) {
+                    cancelRequest(fetch);
+                }
                 fetch.sources.addLast(fetch.sources.getFirst());
             }
             if (fetch.timeoutCount >= Math.max(MAX_TIMEOUT_COUNT, fetch.sources.size())) {
@@ -226,9 +229,23 @@ final class BlobFetcher {
         fetch.requestNumber = ++requestCount;
         fetch.progressNanos = loop.nanoTime();
         fetch.answered = false;
-        sender.send(
-                fetch.sources.getFirst(),
-                Chunks.toFrame(fetch.blob, BlobTransfer.newBuilder().setRequestedChunks(fetch.missingChunks)));
+        sendRequest(fetch.sources.getFirst(), fetch.blob, fetch.missingChunks);
+    }
+
+    private void sendRequest(NodeId source, BlobReference blob, int chunks) {
+        BlobTransfer.Builder request = BlobTransfer.newBuilder().setRequestedChunks(chunks);
+        sender.send(source, Chunks.toFrame(blob, request.setAcknowledging(isRemote(source))));
+    }
+
+    /** Otherwise a source that was only slow would send the blob too. */
+    private void cancelRequest(Fetch fetch) {
+        if (isRemote(fetch.sources.getFirst())) {
+            sendRequest(fetch.sources.getFirst(), fetch.blob, 0);
+        }
+    }
+
+    private boolean isRemote(NodeId source) {
+        return !source.site().equals(self.site());
     }
 
     private void endFetch(Fetch fetch, Result result) {

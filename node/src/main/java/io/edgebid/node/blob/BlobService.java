@@ -135,6 +135,7 @@ public final class BlobService implements BlobStore {
     /** Called every 100 ms or so. */
     public void tick() {
         fetchers.forEach(BlobFetcher::tick);
+        crossSiteSender.tick();
         blobs.retainWorkerStates(owner::listWorkerBlobs);
         long nowNanos = loop.nanoTime();
         if (nowNanos - scanNanos >= SCAN_INTERVAL) {
@@ -149,10 +150,16 @@ public final class BlobService implements BlobStore {
 
     public void handleTransfer(NodeId peer, BlobTransfer transfer) {
         BlobReference blob = transfer.getBlob();
+        BlobSender blobSender = peer.site().equals(self.site()) ? inSiteSender : crossSiteSender;
+        if (transfer.hasSentNanos()) {
+            sender.send(
+                    peer,
+                    Chunks.toFrame(blob, BlobTransfer.newBuilder().setAcknowledgedNanos(transfer.getSentNanos())));
+        }
         switch (transfer.getBodyCase()) {
             case REQUESTED_CHUNKS ->
-                (peer.site().equals(self.site()) ? inSiteSender : crossSiteSender)
-                        .handleRequest(peer, blob, transfer.getRequestedChunks());
+                blobSender.handleRequest(peer, blob, transfer.getRequestedChunks(), transfer.getAcknowledging());
+            case ACKNOWLEDGED_NANOS -> blobSender.handleAcknowledgement(peer, transfer.getAcknowledgedNanos());
             case PRESENT -> fetchers.forEach(each -> each.handlePresence(peer, blob, transfer.getPresent()));
             case CHUNK -> fetchers.forEach(each -> each.handleChunk(peer, blob, transfer.getChunk()));
             case BODY_NOT_SET -> {}

@@ -1,0 +1,199 @@
+package io.edgebid.core.state;
+
+import io.edgebid.core.model.Timing;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Limits the state bytes that one sender has in flight over its uplink, so that they fill the link but not its queue,
+ * where bids and leases would wait behind them. The limit follows the measured round trips, and not the declared
+ * bandwidth. In equilibrium the queue has the target delay plus one frame of each sender (journal/state-congestion.md).
+ *
+ * @param <P> identifies a peer. Frames to one peer arrive in order or are lost
+ */
+public final class CongestionWindow<P> {
+    /** The queueing delay that state may cause, or a quarter of the round trip if that is more. */
+    private static final long TARGET_DELAY = Timing.fromMillis(10);
+
+    /** The window after an idle period, in frames. It leaves at once, so the narrowest link must queue it. */
+    private static final int INITIAL_FRAME_COUNT = 3;
+
+    /** Fills 10 Gbit/s over 13 ms, and is below what a connection buffers. */
+    private static final int MAX_BYTES = 16 << 20;
+
+    /** A congested window shrinks at each multiple of this, to measure the round trips with an empty queue. */
+    private static final long PROBE_INTERVAL = Timing.fromMillis(4000);
+
+    private record Flight(long sentNanos, int bytes, boolean windowLimited) {}
+
+    private static final class Path {
+        final Deque<Flight> flights = new ArrayDeque<>();
+        long inFlightBytes;
+        /** The latest acknowledgement, or the send that began this busy period. */
+        long progressNanos;
+
+        long baseRttNanos = Long.MAX_VALUE;
+        long previousRttNanos = Long.MAX_VALUE;
+    }
+
+    private final int frameBytes;
+    private final Map<P, Path> paths = new HashMap<>();
+    /** The paths with frames in flight. */
+    private final Map<P, Path> busyPaths = new LinkedHashMap<>();
+
+    private double windowBytes;
+    /** Below this, the window doubles in each round trip. */
+    private double slowStartLimitBytes;
+
+    private long activityNanos = Timing.NEVER;
+    private long probeNanos = Timing.NEVER;
+    /** One round trip after the probe began. The window stays small until a frame has met the drained queue. */
+    private long drainedNanos = Timing.NEVER;
+
+    private long nextProbeNanos = Timing.NEVER;
+    private boolean congested;
+    /** The latest estimate of the wait in the link's queue, and its time. */
+    private long queueDelayNanos;
+
+    private long queueNanos = Timing.NEVER;
+
+    /** {@code frameBytes} is the usual size of a frame, and the smallest window. */
+    public CongestionWindow(int frameBytes) {
+        this.frameBytes = frameBytes;
+    }
+
+    /** Returns whether a frame may be sent to a peer that has none in flight. */
+    public boolean isOpen(long nowNanos) {
+        return getFreeBytes(null, nowNanos) >= frameBytes;
+    }
+
+    public boolean canSend(P peer, long nowNanos) {
+        return getFreeBytes(peer, nowNanos) >= frameBytes;
+    }
+
+    /** Frames to a peer that has stopped acknowledging count only against that peer. */
+    public long getFreeBytes(@Nullable P peer, long nowNanos) {
+        resetIfDue(nowNanos);
+        Path own = peer == null ? null : busyPaths.get(peer);
+        long freeBytes = (long) windowBytes;
+        for (Path path : busyPaths.values()) {
+            if (path.equals(own) || !isOverdue(path, nowNanos)) {
+                freeBytes -= path.inFlightBytes;
+            }
+        }
+        return freeBytes;
+    }
+
+    /**
+     * Counts a frame as in flight.
+     *
+     * @param sentNanos identifies the frame in its acknowledgement, and never decreases
+     * @param rateNeeded false if the sender is on schedule at the current rate. Growth probes the link by overfilling it
+     */
+    public void recordSend(P peer, int bytes, long sentNanos, boolean rateNeeded) {
+        boolean windowLimited = rateNeeded && 2 * (getFreeBytes(peer, sentNanos) - bytes) <= windowBytes;
+        Path path = paths.computeIfAbsent(peer, _ -> new Path());
+        if (busyPaths.put(peer, path) == null) {
+            path.progressNanos = sentNanos;
+        }
+        path.flights.add(new Flight(sentNanos, bytes, windowLimited));
+        path.inFlightBytes += bytes;
+        activityNanos = sentNanos;
+    }
+
+    /** Returns whether a frame sent at {@code sentNanos} may still arrive. */
+    public boolean isInFlight(P peer, long sentNanos) {
+        Path path = busyPaths.get(peer);
+        return path != null && sentNanos >= path.flights.getFirst().sentNanos();
+    }
+
+    /**
+     * The peer has received what was sent at {@code sentNanos}, which need not have been recorded. Each earlier frame
+     * has therefore arrived or is lost.
+     */
+    public void recordAcknowledgement(P peer, long sentNanos, long rttNanos, long nowNanos) {
+        Path path = paths.computeIfAbsent(peer, _ -> new Path());
+        long limitedBytes = 0;
+        long acknowledgedBytes = 0;
+        while (!path.flights.isEmpty() && path.flights.getFirst().sentNanos() <= sentNanos) {
+            Flight flight = path.flights.removeFirst();
+            acknowledgedBytes += flight.bytes();
+            limitedBytes += flight.windowLimited() ? flight.bytes() : 0;
+            path.progressNanos = nowNanos;
+            activityNanos = nowNanos;
+        }
+        path.inFlightBytes -= acknowledgedBytes;
+        if (path.flights.isEmpty()) {
+            busyPaths.remove(peer);
+        }
+        if (sentNanos < probeNanos) {
+            return;
+        }
+        if (path.baseRttNanos == Long.MAX_VALUE && nowNanos - queueNanos < Timing.REPLY_TIMEOUT) {
+            // The first frame to a peer has waited in the same queue as those to the others.
+            path.baseRttNanos = Math.max(rttNanos - queueDelayNanos, rttNanos / 2 / 2);
+        }
+        path.baseRttNanos = Math.min(path.baseRttNanos, rttNanos);
+        // A queue delays consecutive frames, and jitter mostly does not.
+        long filteredRttNanos = Math.min(rttNanos, path.previousRttNanos);
+        path.previousRttNanos = rttNanos;
+        drainedNanos = Math.min(drainedNanos, nowNanos);
+        if (acknowledgedBytes > 0 && sentNanos >= drainedNanos) {
+            queueDelayNanos = filteredRttNanos - path.baseRttNanos;
+            queueNanos = nowNanos;
+            adjustWindow(path.baseRttNanos, filteredRttNanos, acknowledgedBytes, limitedBytes);
+        }
+    }
+
+    /** Over one round trip, the window is multiplied by (target round trip / measured one), and gains one frame. */
+    private void adjustWindow(long baseRttNanos, long rttNanos, long acknowledgedBytes, long limitedBytes) {
+        long targetRttNanos = baseRttNanos + Math.max(TARGET_DELAY, baseRttNanos >> 2);
+        double gain = (double) targetRttNanos / Math.max(1, rttNanos) - 1;
+        if (gain < 0) {
+            slowStartLimitBytes = 0;
+            congested = true;
+        } else if (windowBytes < slowStartLimitBytes) {
+            gain = 1;
+        }
+        double changeBytes = limitedBytes * (double) frameBytes / windowBytes
+                + (gain < 0 ? acknowledgedBytes : limitedBytes) * Math.min(gain, 1);
+        windowBytes = Math.clamp(windowBytes + changeBytes, frameBytes, MAX_BYTES);
+    }
+
+    private void resetIfDue(long nowNanos) {
+        if (nowNanos - activityNanos > Timing.BURST_DURATION && busyPaths.isEmpty()) {
+            windowBytes = INITIAL_FRAME_COUNT * frameBytes;
+            slowStartLimitBytes = MAX_BYTES;
+        }
+        // Senders whose clocks agree probe together, so that none takes another's queue for distance.
+        if (nowNanos < nextProbeNanos) {
+            return;
+        }
+        nextProbeNanos = nowNanos - Math.floorMod(nowNanos, PROBE_INTERVAL) + PROBE_INTERVAL;
+        // The connection of a peer that has been silent for this long has dropped its frames.
+        paths.values()
+                .removeIf(path -> !path.flights.isEmpty() && nowNanos - path.progressNanos > Timing.OUTAGE_TIMEOUT);
+        busyPaths.keySet().retainAll(paths.keySet());
+        if (congested) {
+            congested = false;
+            probeNanos = nowNanos;
+            queueNanos = Timing.NEVER;
+            drainedNanos = Long.MAX_VALUE;
+            slowStartLimitBytes = Math.max(slowStartLimitBytes, windowBytes);
+            windowBytes = Math.max(windowBytes / 2 / 2, frameBytes);
+            paths.keySet().retainAll(busyPaths.keySet());
+            for (Path path : paths.values()) {
+                path.baseRttNanos = Long.MAX_VALUE;
+                path.previousRttNanos = Long.MAX_VALUE;
+            }
+        }
+    }
+
+    private static boolean isOverdue(Path path, long nowNanos) {
+        return nowNanos - path.progressNanos > Timing.LEADER_CHANGE_TIMEOUT;
+    }
+}

@@ -1,0 +1,74 @@
+# States on a congested uplink
+
+## The problem
+
+Two outages needed no fault, only an uplink with less room than its site had declared. Both were measured on 12 real nodes: one origin offloads its tasks to three hosts in 10 s,
+and `tc` gives each site one FIFO of 50 ms.
+
+- **50 states of 1 MiB, 20 Mbit/s.** A fetch asked again after 400 ms without a chunk, and the sender wrote every requested chunk again, behind the copies that were still in its socket.
+  After four timeouts the fetch discarded what it had. The link was full of duplicates, and most tasks ran nowhere after 110 s.
+- **720 states of 4 KiB, 5 Mbit/s.** A small state travels in prepares, confirms and statuses, on the connection of bids. Each lease renewal also listed every state: 8 Mbit/s for 240 tasks.
+  Bids missed their deadline, and leases expired.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Wait until the socket is writable | Argued only. The kernel's buffer grows to megabytes, which is seconds on such a link. It also says nothing about the uplink's queue, which all of a site's connections share |
+| Treat states over 256 bytes as blobs | Argued only. Each would then need six syncs and two more round trips in its gap, on every link |
+| A connection of its own for messages with a state | Argued only. A bid would still wait in the uplink's queue, and envelopes that overtake each other count as stale |
+| **A window that follows the round trip** (`CongestionWindow`) | Chosen. It needs only acknowledgements, so the simulator runs the same code, and the state store uses it too |
+
+The window is multiplied by (target round trip ÷ measured one) in each round trip, and gains one frame. The added frame makes senders converge to equal shares. The target is the
+shortest round trip seen, plus 10 ms or a quarter. Every 4 s a congested window shrinks to a quarter for two round trips, to measure that shortest one again.
+
+`BlobSender` uses it for chunks, which the receiver now acknowledges, and leaves chunks in flight out of a repeated request. `InlineStateQueue` uses it for a leader's messages that contain a state.
+Their acknowledgement is the envelope's echo, so no field was added. A renewal that does not fit leaves without its states, and a waiting prepare or confirm commits its hold at once.
+
+## The window alone
+
+`CongestionWindowTest`: senders with frames of 8 KiB that always have data, on virtual time, over 40 s.
+
+| Mbit/s; round trip + jitter, ms; senders | Utilization | Queue p50; p99, ms |
+|---|---|---|
+| 5; 10; 1 | 99% | 16; 29 |
+| 20; 12; 3 | 100% | 21; 27 |
+| 100; 12; 24 | 100% | 31; 38 |
+| 100; 100; 3 | 95% | 27; 42 |
+| 100; 40 + 10; 3 | 97% | 9; 15 |
+| 1,000; 40 + 1; 6 | 98% | 10; 14 |
+
+| Change, in the row with 24 senders | Queue p99, ms |
+|---|---|
+| First version: 128 KiB at the start, and growth as soon as a probe's first frame is acknowledged | 130 |
+| The probe lasts two round trips, so that the queue has drained | 82 |
+| Three frames at the start | 38 |
+
+Those senders probe at the same moments. The voters of a real site do not, since each uses its monotonic clock, so each takes a part of the others' queue for distance.
+
+## Real processes
+
+Single runs on 4 or 8 cores of a shared 32-core host, with the installed JVM options of release 0.5.0.
+
+| 50 states of 1 MiB, 20 Mbit/s | Not ready after 110 s | Last start | Gap p99 | Bytes sent per byte of state |
+|---|---|---|---|---|
+| Release 0.5.0 | 38 | | over 110 s | 5.7 |
+| The first window | 0 | 42 s | 27 s | 2.0 |
+
+| 720 states of 4 KiB, 5 Mbit/s, packets of 1,500 bytes | Placed | Lease expiries | Wait p99 | Gap p99 |
+|---|---|---|---|---|
+| Release 0.5.0 | 379 | 335 | 1,538 ms | 4,926 ms |
+| With the queue | 720 | 0 | 271 ms | 228 ms |
+
+## Wrong guesses
+
+- **The round trip of the latency estimator.** It subtracts the peer's delay, and under link emulation the wait in a real queue counts as that. The window saw no queue, and grew to 160 KB on a link
+  that holds 7 KB. It now uses the whole time from the send to the echo. A peer of release 0.5.0 echoes only with its next message, so states to it bypass the window.
+- **A probe as the request for an acknowledgement.** Probes are the samples that decide whether a site is within a latency limit, and these would have met the longest queue. The receiver sends an empty envelope instead.
+- **Whole chunks as the window's unit.** Each voter then keeps several chunks in the queue. In `NarrowUplinkTest` it reached 654 ms, and offloads were refused for latency. With a unit of 8 KiB, which one chunk may overdraw, it reaches 305 ms once, at the start.
+- **The small-state outage was all ours.** With the window in place, 52% of the offloads were still refused. `ss` showed sockets with 500 KB unsent and nothing in flight. On loopback, TCP sees no distance and hands `tc` packets of up to 64 KB.
+  A FIFO of 50 ms at 5 Mbit/s holds 31 KB, so it drops such a packet at every try, for ever. A router sees packets of 1,500 bytes. `ip link set lo gso_max_segs 1` gives the test those.
+
+## What it does not fix
+
+The 9 s deadline still stops tasks whose states are queued, and a prepared move still sends a whole state twice. Both need transfers of changes only.
