@@ -5,3 +5,46 @@
 A city of 2,900 processes on 40 hosts of 8 cores took five minutes to start, and five steps on each host to run. One host cannot show
 whether one command per host works over a real network with TLS, whether the samples of hosts with different clocks give one table, or
 how long the whole city takes to start.
+
+## Where the start went
+
+A node took 13 s of processor time until it listened, with 42 starting on 4 cores: 7.1 s on its main thread and 6.1 s in the compiler.
+That is mostly the warm-up, whose 48 rounds of in-memory negotiation also ran on the 2,533 machines that never lead. One start of each variant, two at a time on 4 cores:
+
+| Rounds | Processor time, s | With the JVM's default compile thresholds |
+|---|---|---|
+| 48 | 9.0 | |
+| 4 | 5.9 | 4.7 |
+| 1 | 5.1 | **4.0** |
+| 0 | 3.9 | 3.6 |
+
+Without any compiler, one round took 6.5 s. Machines that are not initial voters now run one round, which loads and links the code of a move, with the default thresholds.
+Only the laboratory does so: an installed machine starts alone, and may replace a voter. We did not measure what the colder workers add to a gap.
+A host also starts its voters first, since each batch of 16 used to wait for its two.
+
+## One command
+
+`cluster supervise` owns a host's nodes for one run, and serves the driver five fixed operations: save disks, a process fault, the link faults, stop, and the record.
+The nodes' own API could not do that, since faults kill the nodes. It also lets a scenario's kills and restarts run across hosts, which needed scripts before.
+All nodes get SIGKILL before any record is copied: SIGTERM would move 150,000 tasks, and [an early copy](separate-hosts.md) has shown false violations.
+
+## Results
+
+On 4 hosts and a driver, `metro-small-faults` ran from one command each, over TLS, before state was enforced. Its faults were applied 80 to 371 ms after they were due.
+**It failed, with 2,063 violations**, of which 967 were lost tasks and 1,072 leaked capacity. We ran it with `--ready-timeout-s 0`, so it ended 10 s after
+18 nodes were restarted, and 6 of them were still warming up. One host lost 59% of its time to its hypervisor. A voter's start is too slow for that scenario.
+
+`stadium-x10` ran with 2,893 processes on 40 hosts of 8 cores. Release 0.5.0 took about 5 minutes there, in other runs on other hosts.
+
+| Seconds since the commands, one run each | No AOT cache | With a copied AOT cache |
+|---|---|---|
+| The median host's first 16 nodes were live | 28 | 32 |
+| All nodes of the median host; of the last | 108; 129 | 95; 140 |
+| Every node ready | **162** | Over 176, when we ended the run |
+| 152,288 tasks preloaded, without the 100 s of idle time | 192 | |
+
+After the replay, fetching the records took 2 s, and assembling, checking and reporting 28 s.
+
+- **The cache gained little**, although we expected it to halve the start. A cache is also not found after a copy that changes the time of `lib/`, which we reset for that run.
+- A batch of 16 workers took about 20 s, or 10 core-seconds a node against 4 alone. We suspect the dials of started nodes to absent peers, through a network that uses the hosts' cores. We did not trace it.
+- From the last live node to the last ready one took 27 s, and over 33 s in the second run, with every connection open. We did not trace that either.

@@ -54,6 +54,43 @@ sending is part of the first figure. A profile on one host gave TLS and Netty 13
 - **Some of a leader's work is unexplained.** One was 44% busy in a second with 52 requests, where no idle leader exceeded 18%.
 - In `herding` and `stadium-x10`, the median winner was about 10 ms beyond the radius.
 
+## Without the client's throttle, at full size and without state
+
+One run of `stadium-x10` by `bench --supervised`, on 40 hosts of 8 cores and a driver: 2,893 processes, TLS, 100 s of idle time. The build is
+the one that answers a burst with one limiter and sends digests in heartbeats, with the JVM options of 0.5.0. It placed 98.7% and had no violation.
+All 394 refusals were `no_capacity`. The network added 2.1 ms, and the median voter's sync took 1.0 ms.
+
+| ms | Measured | Limit |
+|---|---|---|
+| Wait p99 | 365 | 82 |
+| Service gap p99 | 121 | 25 |
+| All answered | 10,236 | 10,002 |
+
+The run itself printed 62 as the wait's limit. Its flow let any submission take the slots that offloads free, although a site does not bid while it sheds,
+and so found a radius of 21 ms. The corrected flow finds 31 ms on a simulated record of the same scenario, and the limits above use that.
+
+| Phase, ms | Since its request: p50 | p99 | Participants | Since the first request: half finished | 90% | Last |
+|---|---|---|---|---|---|---|
+| Winner's hold | 32 | 128 | 115 winners | 9,424 | 9,849 | 9,956 |
+| Winner's commit | 97 | 277 | 115 winners | 9,469 | 9,900 | 10,204 |
+| Answered | 138 | 365 | 20 origins | 9,937 | 9,983 | 10,236 |
+| Source stopped | 64 | 588 | 475 machines | 9,148 | 9,730 | 10,349 |
+| Ready | 108 | 613 | 611 machines | 5,656 | 9,511 | 10,380 |
+| Source released | 155 | 723 | 18 origins | 9,978 | 10,321 | 10,496 |
+
+| Until 9,983 ms, % of the time | Event loop: computing | Sending | Waiting for a core | GC pause | Idle | Disk busy | Mean sync, ms |
+|---|---|---|---|---|---|---|---|
+| Top origin's leader | 61 | 5.2 | 5.9 | 2.8 | 25 | 18 | 0.7 |
+| 20 origins' leaders | 38 | 3.6 | 6.1 | 0.9 | 52 | 18 | 1.0 |
+| Top winner's leader | 20 | 5.4 | 24 | 0.7 | 50 | 40 | 8.9 |
+| 99 winners' leaders | 13 | 1.5 | 3.2 | 0.2 | 82 | 6.3 | 1.3 |
+| 240 followers | 4.7 | 0.5 | 1.3 | 0.2 | 93 | 6.7 | 1.1 |
+| 2,533 other machines | 0.6 | 0.0 | 0.3 | 0.0 | 99 | 0.0 | |
+
+The median host was 31% busy, and the busiest 47%. Of the 300 slowest answers, 150 had a leader whose host lost a quarter of its time or more to its hypervisor,
+80 an origin's leader that was over 70% busy, and 63 a further round. **One site won 176 of them, with 5% of all requests**: its leader's host lost 61%, and its syncs took 12 ms.
+The last tasks to become ready were late requests (122) and chats that had to prefill (71).
+
 ## How `bench` measures
 
 | Option | Outcome |
@@ -68,3 +105,10 @@ so a cause that is given for one request is that of the 50 to 1,000 ms around it
 
 The event loop's times are the scheduler's own (`schedstat`). Sends, writes and syncs are timed where they happen, with two clock readings each.
 The first plan that a node gets loads the sampler's code, so the driver sends the plan twice, and starts the clock after the second.
+
+We expected sampling to be free, and it was not. These are idle nodes of one site, at 250 ms, over two periods of 10 s:
+
+| | The sampler's thread, % of a core |
+|---|---|
+| Opening each file for each sample, and parsing it with streams | 0.21 to 0.38 on every node, which is 2 to 3% of a host with 72 nodes |
+| **Files that stay open, and a quarter of the rate on machines that do not vote** | 0.14 to 0.19 on a voter, and at most 0.12 on the others |

@@ -132,7 +132,7 @@ const formatCounts = (counts, describe) =>
     .join(", ");
 
 /** @type {(durations: Percentiles, rank: "p50" | "p99" | "max") => string} */
-const formatRank = (durations, rank) => (durations.count ? formatDuration(durations[rank]) : "");
+const formatRank = (durations, rank) => (durations.count ? formatDuration(durations[rank]).replace(" ", "\u00a0") : "");
 
 /** @param {(siteId: string) => void} showOnMap */
 function showSites(showOnMap) {

@@ -18,8 +18,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the round trip within which 99% of the requested slots fit, of those that fit anywhere. Tasks are divisible, a site's
- * machines are pooled, and only slots count, so no scheduler needs a smaller radius. The exception is a workload whose
- * tasks end while it runs, since this frees no slot.
+ * machines are pooled, and only slots count, which favors the scheduler. Against that, a task that ends frees no slot,
+ * and an offload frees its slots only for submissions to its origin.
  */
 final class PlacementRadius {
     private static final double SLOT_SHARE = 0.99;
@@ -54,6 +54,7 @@ final class PlacementRadius {
     private static Map<Long, List<Placement>> groupPlacements(
             RunIndex run, List<PlacementRequest> requests, long startUs, SlotFlow flow) {
         Map<String, Long> freeSlots = countFreeSlots(run, startUs);
+        Map<String, Long> freedSlots = new HashMap<>();
         Map<RequestClass, List<PlacementRequest>> classes = new LinkedHashMap<>();
         for (PlacementRequest request : requests) {
             Submit task = request.task();
@@ -61,18 +62,23 @@ final class PlacementRadius {
                 var key = new RequestClass(
                         task.site(), request.isOffload(), task.latencyLimitMs(), task.allowedDistricts());
                 classes.computeIfAbsent(key, _ -> new ArrayList<>()).add(request);
-                // What an offload frees at its origin, a submission there may take.
-                freeSlots.merge(task.site(), request.isOffload() ? (long) task.acceleratorSlots() : 0, Long::sum);
+                freedSlots.merge(task.site(), request.isOffload() ? (long) task.acceleratorSlots() : 0, Long::sum);
             }
         }
         Map<String, SlotFlow.Vertex> sites = new HashMap<>();
         freeSlots.forEach((site, slotCount) -> sites.put(site, flow.addSite(slotCount)));
+        // A site does not bid while it sheds, so what its offloads free serves only its own submissions.
+        Map<String, SlotFlow.Vertex> freedByOrigin = new HashMap<>();
+        freedSlots.forEach((site, slotCount) -> freedByOrigin.put(site, flow.addSite(slotCount)));
         CandidateSites candidates = new CandidateSites(run, PlacementRequest.findSheddingSites(requests));
         Map<Long, List<Placement>> placementsByRadiusMs = new TreeMap<>();
         classes.forEach((key, members) -> {
             SlotFlow.Vertex demand = flow.addDemand(members.stream()
                     .mapToLong(member -> requireNonNull(member.task()).acceleratorSlots())
                     .sum());
+            if (!key.isOffload()) {
+                flow.allowPlacement(demand, requireNonNull(freedByOrigin.get(key.origin())));
+            }
             PlacementRequest first = members.getFirst();
             candidates
                     .streamSites(first, requireNonNull(first.task()), /* farthestFirst= */ false)
