@@ -12,6 +12,7 @@ import io.edgebid.cli.lab.SimulateCommand;
 import io.edgebid.cli.operations.CityCommand;
 import io.edgebid.cli.operations.DashboardCommand;
 import io.edgebid.cli.operations.NodeCommand;
+import io.edgebid.cli.operations.TuneCommand;
 import io.edgebid.cli.output.ErrorReporter;
 import io.edgebid.cli.site.ApplyCommand;
 import io.edgebid.cli.site.CancelCommand;
@@ -49,6 +50,7 @@ public final class Main {
             DemoCommand.class,
             CityCommand.class,
             NodeCommand.class,
+            TuneCommand.class,
             ClusterCommand.class,
             BenchCommand.class,
             SimulateCommand.class,

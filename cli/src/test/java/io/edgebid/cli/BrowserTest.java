@@ -24,7 +24,7 @@ import io.edgebid.core.proto.TaskSpec;
 import io.edgebid.core.proto.TaskState;
 import io.edgebid.core.proto.TaskView;
 import io.edgebid.dashboard.Dashboard;
-import io.edgebid.lab.bench.AotCache;
+import io.edgebid.lab.aot.AotCache;
 import io.edgebid.lab.check.RunIndex;
 import io.edgebid.lab.cluster.Cluster;
 import io.edgebid.lab.cluster.ClusterDirectory;
@@ -379,7 +379,7 @@ class BrowserTest {
     @Test
     @Tag("slow")
     void dashboardFollowsARealCity() throws Exception {
-        AotCache cache = new AotCache(List.of(), AotCache.Mode.OFF, _ -> {});
+        AotCache cache = new AotCache(null, List.of(), AotCache.Mode.OFF, _ -> {});
         try (Cluster cluster =
                         new ClusterLauncher(cache, _ -> {}).startCity(ClusterSpec.of(CITY), directory.resolve("city"));
                 ClientTransport transport = new ClientTransport(1)) {

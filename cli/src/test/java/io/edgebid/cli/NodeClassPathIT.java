@@ -54,6 +54,23 @@ class NodeClassPathIT {
     }
 
     @Test
+    @Tag("slow")
+    @Timeout(900)
+    void startsWithTheCacheThatTuneHasBuilt() throws Exception {
+        Path tuneLog = root.resolve("tune.log");
+        assertThat(city.startLauncher(tuneLog, "tune").waitFor())
+                .as(Files.readString(tuneLog))
+                .isZero();
+        assertThat(city.startLauncher(tuneLog, "tune").waitFor()).isZero();
+        assertThat(Files.readString(tuneLog)).contains("up to date");
+
+        Process node = startRecordingNode();
+
+        waitUntil("the node starts or exits", () -> !node.isAlive() || readLog().contains("node harbor/0 started"));
+        assertThat(Files.readString(Path.of("/proc/" + node.pid() + "/maps"))).contains("/opt/node-aot/");
+    }
+
+    @Test
     void rejectsARunRecordWithoutThePlugin() throws Exception {
         try (DirectoryStream<Path> jars = Files.newDirectoryStream(root.resolve("opt/lib"), "edgebid-lab-*")) {
             Files.delete(jars.iterator().next());

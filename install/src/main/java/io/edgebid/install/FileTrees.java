@@ -41,4 +41,13 @@ public final class FileTrees {
             return entries.findAny().isEmpty();
         }
     }
+
+    /** Deletes everything in the directory of {@code path}, except for that. */
+    public static void deleteSiblings(Path path) throws IOException {
+        try (Stream<Path> entries = Files.list(path.getParent())) {
+            for (Path sibling : entries.filter(entry -> !entry.equals(path)).toList()) {
+                deleteTree(sibling);
+            }
+        }
+    }
 }

@@ -46,6 +46,12 @@ public final class Cluster implements FaultControl, AutoCloseable {
         return directory;
     }
 
+    /** Starts a stopped voter with the options of {@code otherJvm}, which every later start of a voter uses too. */
+    public void startVoter(NodeId node, NodeJvm otherJvm) throws IOException {
+        otherJvm.writeOptionsFile(directory.getJvmOptionsFile());
+        startNode(node);
+    }
+
     /** Returns the pid. Synchronized so that the shutdown hook misses no process. */
     synchronized long startNode(NodeId node) throws IOException {
         if (closed) {

@@ -128,7 +128,7 @@ public record ClusterDirectory(Path root) {
         return getNodesDirectory().resolve(NodeFiles.formatName(node));
     }
 
-    Path getConfigFile(NodeId node) {
+    public Path getConfigFile(NodeId node) {
         return getNodeDirectory(node).resolve(NodeFiles.CONFIG_FILE_NAME);
     }
 

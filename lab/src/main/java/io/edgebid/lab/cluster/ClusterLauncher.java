@@ -40,7 +40,7 @@ public final class ClusterLauncher {
     /** Called only after the input is validated, since it may spend time on building an AOT cache. */
     @FunctionalInterface
     public interface JvmSource {
-        /** {@code hostOptions} suit the way in which the nodes share this host. */
+        /** {@code hostOptions} suit a whole city on this host, and are empty for a part of one. */
         NodeJvm prepareJvm(int processCount, List<String> hostOptions) throws IOException, InterruptedException;
 
         /** Returns the JVM of the nodes that are not initial voters. */
@@ -133,10 +133,10 @@ public final class ClusterLauncher {
         Directory city = readCityDirectory(directory);
         List<String> hostOptions =
                 manifest.nodes().size() == city.listNodes().size() ? NodeJvm.SINGLE_HOST_OPTIONS : List.of();
-        NodeJvm voterJvm = jvmSource.prepareJvm(processCount, hostOptions);
+        NodeJvm voterJvm = jvmSource.prepareJvm(manifest.nodes().size(), hostOptions);
         NodeJvm workerJvm = jvmSource
-                .prepareWorkerJvm(voterJvm, processCount, hostOptions)
-                .withOptions(WORKER_OPTIONS.toArray(String[]::new));
+                .prepareWorkerJvm(voterJvm, manifest.nodes().size(), hostOptions)
+                .withOptions(WORKER_OPTIONS);
         HostJvms jvms = new HostJvms(directory, city, voterJvm, workerJvm);
         jvms.writeOptionsFiles();
 

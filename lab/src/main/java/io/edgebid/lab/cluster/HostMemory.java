@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -12,6 +13,15 @@ import java.util.regex.Pattern;
 public final class HostMemory {
     /** A node's proportional set size, with slack for a large city; see journal/jvm-flags.md. */
     private static final long NODE_MEMORY_MIB = 150;
+
+    /** Of this host's memory, for the young generations of all of its nodes. */
+    private static final int YOUNG_GENERATION_DIVISOR = 32;
+
+    /** A larger one holds more garbage than a burst leaves. */
+    private static final long MAX_YOUNG_GENERATION_MIB = 256;
+
+    /** The compact profile's own young generation grows to this size. */
+    private static final long COMPACT_YOUNG_GENERATION_MIB = 64;
 
     private static final Path MEMINFO_FILE = Path.of("/proc/meminfo");
 
@@ -28,10 +38,21 @@ public final class HostMemory {
         }
     }
 
+    /** Returns the options that give compact nodes a larger heap if few of them share this host. */
+    public static List<String> listHeapOptions(int processCount) {
+        long youngMib = Math.min(readTotalMib() / YOUNG_GENERATION_DIVISOR / processCount, MAX_YOUNG_GENERATION_MIB);
+        return youngMib <= COMPACT_YOUNG_GENERATION_MIB
+                ? List.of()
+                : List.of("-Xms%dm".formatted(2 * youngMib), "-Xmn%dm".formatted(youngMib));
+    }
+
+    private static long readTotalMib() {
+        return ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize() >> 20;
+    }
+
     private static long readAvailableMib() throws IOException {
         // The JDK's total respects cgroup limits, but its free size counts the page cache as used.
-        long limitMib =
-                ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize() >> 20;
+        long limitMib = readTotalMib();
         if (!Files.exists(MEMINFO_FILE)) {
             return limitMib;
         }

@@ -1,12 +1,8 @@
 package io.edgebid.lab.cluster;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.util.Objects.requireNonNull;
-
+import io.edgebid.node.server.NodeMain;
 import java.io.File;
 import java.io.IOException;
-import java.io.InputStream;
-import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -14,43 +10,35 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
- * How a node's JVM is started: with this process's JDK and class path, and the options of an installed node.
+ * How a node's JVM is started, with this process's JDK.
  *
- * @param extraOptions follow those options, and so override them
+ * @param options a later one overrides an earlier one
  */
-public record NodeJvm(String mainClass, List<String> extraOptions) {
+public record NodeJvm(String mainClass, List<Path> classPath, List<String> options) {
     /** For hundreds of JVMs on one host; journal/jvm-flags.md has what each gains. */
     static final List<String> SINGLE_HOST_OPTIONS = List.of(
             "-XX:ActiveProcessorCount=2",
             // At a fixed address, the class archive's pages are shared by all nodes of a host.
             "-XX:+UnlockDiagnosticVMOptions",
             "-XX:ArchiveRelocationMode=0",
-            // Method profiles serve only C2, and enlarge the archive.
-            "-XX:-AOTRecordTraining",
-            "-XX:-AOTReplayTraining",
             // Saves four wake-ups a second; a node hardly locks.
             "-XX:AsyncDeflationInterval=0");
 
-    private static final List<String> INSTALLED_OPTIONS = (System.getProperty("os.name")
-                            .equals("Linux")
-                    ? Stream.of("node.options", "node-linux.options")
-                    : Stream.of("node.options"))
-            .flatMap(NodeJvm::readOptions)
-            .toList();
-
-    /** Reads a file of bin/, which the build copies into this module. */
-    private static Stream<String> readOptions(String fileName) {
-        try (InputStream input = requireNonNull(NodeJvm.class.getResourceAsStream("/" + fileName))) {
-            return new String(input.readAllBytes(), UTF_8).lines().filter(line -> line.startsWith("-"));
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
+    /** A JVM with the compact profile and this process's class path. */
+    public NodeJvm(String mainClass, List<String> extraOptions) {
+        this(mainClass, listClassPath(), concat(JvmProfile.COMPACT.listOptions(/* cached= */ false), extraOptions));
     }
 
-    public NodeJvm withOptions(String... options) {
-        return new NodeJvm(
-                mainClass,
-                Stream.concat(extraOptions.stream(), Stream.of(options)).toList());
+    public static NodeJvm create(JvmProfile profile, boolean cached, List<Path> classPath) {
+        return new NodeJvm(NodeMain.class.getName(), classPath, profile.listOptions(cached));
+    }
+
+    public NodeJvm withOptions(List<String> extraOptions) {
+        return new NodeJvm(mainClass, classPath, concat(options, extraOptions));
+    }
+
+    private static List<String> concat(List<String> first, List<String> second) {
+        return Stream.concat(first.stream(), second.stream()).toList();
     }
 
     public static String getExecutable() {
@@ -64,10 +52,8 @@ public record NodeJvm(String mainClass, List<String> extraOptions) {
     }
 
     public List<String> listOptions() {
-        String classPath = listClassPath().stream().map(Path::toString).collect(Collectors.joining(File.pathSeparator));
-        return Stream.of(INSTALLED_OPTIONS, extraOptions, List.of("-cp", classPath))
-                .flatMap(List::stream)
-                .toList();
+        String paths = classPath.stream().map(Path::toString).collect(Collectors.joining(File.pathSeparator));
+        return concat(options, List.of("-cp", paths));
     }
 
     /** The options go in an argument file: {@link ProcessHandle} reports no arguments for a command over 4 KiB. */

@@ -147,11 +147,16 @@ public final class NodeServer {
     }
 
     public void start() {
+        if (Boolean.getBoolean("edgebid.initializeClasses")) {
+            ProtocolClasses.initializeAll();
+        }
         var _ = ProtocolWarmUp.exerciseProtocol(settings.policy(), plugin);
         DiskWarmUp.exerciseLogThread(loop);
-        Runtime runtime = Runtime.getRuntime();
-        new HeapTrimmer(loop, new SplittableRandom(), runtime::totalMemory, runtime.maxMemory(), System::gc, node)
-                .start();
+        if (Boolean.getBoolean("edgebid.trimHeap")) {
+            Runtime runtime = Runtime.getRuntime();
+            new HeapTrimmer(loop, new SplittableRandom(), runtime::totalMemory, runtime.maxMemory(), System::gc, node)
+                    .start();
+        }
         Channel peerListener = transport.bindListener(config.peerListenAddress(), node);
         apiListener = apiLoop.bindListener(config.apiListenAddress(), this::acceptApiConnection);
         reloader.start();
