@@ -121,7 +121,7 @@ public final class AdmissionQueue {
     void recordStop(String idempotencyKey, double winnerRttMs) {
         Admission admission = admissionsByKey.remove(idempotencyKey);
         if (admission != null) {
-            window.recordDelay(2 * computeDelay(admission, Timing.fromMillis(winnerRttMs)));
+            window.recordHalfDelay(computeDelay(admission, Timing.fromMillis(winnerRttMs)));
             stopNanosByKey.put(idempotencyKey, context.getNowNanos());
         }
     }

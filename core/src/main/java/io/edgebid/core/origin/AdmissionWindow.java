@@ -39,11 +39,20 @@ final class AdmissionWindow {
         return averageDelayNanos;
     }
 
+    /** Records a request that has been answered. */
     void recordDelay(long delayNanos) {
+        changeSize(delayNanos, Math.max(size, WorkLimits.MAX_OPEN_REQUEST_COUNT));
+    }
+
+    /** Records a move that is half done and stays open, so the window needs room for as many again in their first half. */
+    void recordHalfDelay(long delayNanos) {
+        changeSize(2 * delayNanos, 2 * WorkLimits.MAX_OPEN_REQUEST_COUNT);
+    }
+
+    private void changeSize(long delayNanos, double maxSize) {
         averageDelayNanos += (delayNanos - averageDelayNanos) / MIN_REQUEST_COUNT;
         double change = Math.clamp(1 - (double) delayNanos / TARGET_DELAY, -MAX_DECREASE_PER_REQUEST, 1);
-        size = Math.clamp(
-                (change < 0 ? Math.min(size, usedSize) : size) + change, 0, 2 * WorkLimits.MAX_OPEN_REQUEST_COUNT);
+        size = Math.clamp((change < 0 ? Math.min(size, usedSize) : size) + change, 0, maxSize);
     }
 
     /** Called when no request is open or waiting, since earlier delays then say nothing about the next burst. */
