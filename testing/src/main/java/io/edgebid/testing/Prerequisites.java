@@ -31,9 +31,9 @@ public final class Prerequisites {
     /** Containers, and AppArmor on Ubuntu 24.04 and later, deny the namespaces in which tasks' processes run. */
     public static void requireUserNamespaces() {
         requireCondition(
-                runsSuccessfully("setpriv --pdeathsig KILL unshare --user --map-root-user --pid --fork --mount-proc"
-                        + " bwrap --unshare-user --dev-bind / / true"),
-                "util-linux, bubblewrap and permission to create user namespaces (docs/workloads.md)");
+                runsSuccessfully(
+                        "setpriv --pdeathsig KILL unshare --user --map-root-user --pid --fork --mount-proc true"),
+                "util-linux and permission to create user namespaces (docs/workloads.md)");
     }
 
     /** {@code requirement} completes the sentence "The test needs". */

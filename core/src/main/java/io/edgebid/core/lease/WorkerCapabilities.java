@@ -93,9 +93,14 @@ public final class WorkerCapabilities {
         return countSpareExecutions(machine) <= 0;
     }
 
+    /** Returns how many more tasks the machine's node can run, and can launch soon. */
     public int countSpareExecutions(int machine) {
         WorkerSession session = sessionsByMachine.get(machine);
-        int spareCount = session.maxExecutionCount;
+        return subtractTasks(session, Math.min(session.maxExecutionCount, session.maxAdmittedCount));
+    }
+
+    private int subtractTasks(WorkerSession session, int limit) {
+        int spareCount = limit;
         for (int sibling : session.machines) {
             spareCount -= context.getLedger().getCapacity().getTaskCount(sibling);
         }
@@ -108,11 +113,11 @@ public final class WorkerCapabilities {
      */
     public boolean hasRoomToStart(ReservationOrBuilder reservation) {
         int machine = reservation.getMachine();
-        if (countSpareExecutions(machine) >= 0
+        WorkerSession session = sessionsByMachine.get(machine);
+        if (subtractTasks(session, session.maxExecutionCount) >= 0
                 && context.getLedger().getCapacity().getFreeOnMachine(machine).acceleratorSlots() >= 0) {
             return true;
         }
-        WorkerSession session = sessionsByMachine.get(machine);
         List<Reservation> others = context.getLedger()
                 .getReservations()
                 .streamHosted(session.machines::contains)

@@ -40,6 +40,7 @@ final class WorkerSession {
     List<String> models = List.of();
 
     int maxExecutionCount = Integer.MAX_VALUE;
+    int maxAdmittedCount = Integer.MAX_VALUE;
     int maxSlotsPerExecution = Integer.MAX_VALUE;
     List<ModelServerLimits> modelServers = List.of();
 
@@ -88,6 +89,7 @@ final class WorkerSession {
         runsProcesses = report.getRunsProcesses();
         formatVersion = report.getFormatVersion();
         maxExecutionCount = toLimit(report.getMaxExecutionCount());
+        maxAdmittedCount = toLimit(report.getMaxAdmittedCount());
         modelServers = report.getModelServersList();
         maxSlotsPerExecution = toLimit(report.getMaxSlotsPerExecution());
         reportReceiptNanos = nowNanos;

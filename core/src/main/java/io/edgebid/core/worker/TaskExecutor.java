@@ -54,6 +54,11 @@ public interface TaskExecutor {
         return 0;
     }
 
+    /** Returns how many executions it should have at most, given how fast it launches them, or 0 if there is no limit. */
+    default int getMaxAdmittedCount() {
+        return 0;
+    }
+
     /** Returns how many accelerator slots one execution can have, or 0 if there is no limit. */
     default int getMaxSlotsPerExecution() {
         return 0;

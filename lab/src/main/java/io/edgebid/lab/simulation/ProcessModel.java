@@ -48,6 +48,7 @@ public final class ProcessModel {
     private Set<TrackedPreparation> openPreparations = Set.of();
     private LongSupplier preparationStallNanos = () -> 0;
     private int maxExecutionCount;
+    private int maxAdmittedCount;
     private int maxSlotsPerExecution;
 
     /** Each stop takes a random time below {@code maxStopNanos}. Call it before the execution starts. */
@@ -120,6 +121,11 @@ public final class ProcessModel {
         this.maxSlotsPerExecution = maxSlotsPerExecution;
     }
 
+    /** Sets the limit that the node reports while launches wait. 0 is no limit. */
+    public void setMaxAdmittedCount(int maxAdmittedCount) {
+        this.maxAdmittedCount = maxAdmittedCount;
+    }
+
     /** {@code observer} wraps each execution that starts from now on. */
     void setStates(SimulatedStates.Sizer sizer, BiFunction<Assignment, Execution, Execution> observer) {
         this.sizer = sizer;
@@ -184,6 +190,11 @@ public final class ProcessModel {
             @Override
             public int getMaxExecutionCount() {
                 return maxExecutionCount;
+            }
+
+            @Override
+            public int getMaxAdmittedCount() {
+                return maxAdmittedCount;
             }
 
             @Override

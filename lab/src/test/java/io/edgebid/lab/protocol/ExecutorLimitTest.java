@@ -43,6 +43,23 @@ class ExecutorLimitTest extends AbstractProtocolTest {
     }
 
     @Test
+    void nodeThatIsBehindWithItsLaunchesTakesNoNewTaskUntilItHasCaughtUp() {
+        startLimitedCity(0, 0);
+        placeTasks(HOST, "own", 3, HOST);
+
+        city.getNode(HOST, 3).getProcessModel().setMaxAdmittedCount(2);
+        city.advanceMillis(3000);
+
+        assertRefusedAsPredicted(pinToHost(1));
+        assertPlaced(city.submitTask(HOST, createTask("excess")), ORIGIN);
+
+        city.getNode(HOST, 3).getProcessModel().setMaxAdmittedCount(0);
+        city.advanceMillis(3000);
+
+        assertPlaced(city.submitTask(HOST, createTask("later")), HOST);
+    }
+
+    @Test
     void taskWithMoreSlotsThanAnExecutionCanHaveIsRefused() {
         startLimitedCity(0, 2);
 

@@ -35,6 +35,7 @@ import io.edgebid.node.executor.server.ModelServers;
 import io.edgebid.node.executor.server.ServerTask;
 import io.edgebid.node.platform.EventLoop;
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -210,6 +211,12 @@ public final class ProcessExecutor implements TaskExecutor, AutoCloseable {
     }
 
     @Override
+    public int getMaxAdmittedCount() {
+        int spareCount = context.launches().countSpareLaunches();
+        return spareCount >= ProcessExecutorConfig.MAX_EXECUTION_COUNT ? 0 : resources.countExecutions() + spareCount;
+    }
+
+    @Override
     public int getMaxSlotsPerExecution() {
         return SlotAllocator.MAX_SLOTS_PER_EXECUTION;
     }
@@ -233,12 +240,15 @@ public final class ProcessExecutor implements TaskExecutor, AutoCloseable {
                 .startTask(watchdog.armTimer(), new TaskDriver.TaskConfig(List.of("/bin/sh", "-c", ":"), Map.of(), 0));
         try {
             task.releaseTask();
-            String errors = new String(task.getStandardError().readAllBytes(), StandardCharsets.UTF_8);
-            if (task.waitForTask().join() != 0) {
-                throw new IOException(errors.strip());
-            }
+            task.waitForTask().join();
         } finally {
             task.destroyTask();
+        }
+        task.getStandardOutput().close();
+        try (InputStream errors = task.getStandardError()) {
+            if (task.waitForTask().join() != 0) {
+                throw new IOException(new String(errors.readAllBytes(), StandardCharsets.UTF_8).strip());
+            }
         }
     }
 

@@ -101,6 +101,23 @@ class BurstTest {
     }
 
     @Test
+    void nodeReportsHowManyTasksItCanTakeWhileSlowLoadsWait() throws Exception {
+        String script = "until [ -e loaded ]; do :; done; rm -f loaded; echo edgebid:ready; sleep 600";
+        try (ProcessWorker worker = startWorker(Map.of("command", createShellCommand(script)))) {
+            Task measured = worker.startTask("model");
+            // At this rate it can begin fewer than 500 launches in 30 s.
+            Thread.sleep(1000 + 100L * PERMIT_COUNT);
+            Files.createFile(directory.resolve("loaded"));
+            measured.waitUntilReady();
+            assertThat(worker.waitForReport(_ -> true).getMaxAdmittedCount()).isZero();
+
+            startTasks(worker, PERMIT_COUNT + 1);
+
+            worker.waitForReport(report -> report.getMaxAdmittedCount() > 0);
+        }
+    }
+
+    @Test
     void processesThatOnlyWaitBlockNoOthers() throws Exception {
         int taskCount = 3 * PERMIT_COUNT + 1;
         String script = "touch $(mktemp -u waiting.XXXXXX); sleep 600";

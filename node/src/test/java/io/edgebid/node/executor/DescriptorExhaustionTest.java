@@ -45,7 +45,8 @@ class DescriptorExhaustionTest {
         static final List<FileInputStream> FILES = new ArrayList<>();
 
         public static void main(String[] arguments) throws Exception {
-            Map<String, ?> model = Map.of("command", createShellCommand("echo edgebid:ready; sleep 600"));
+            Map<String, ?> model =
+                    Map.of("command", createShellCommand("echo a log line; echo edgebid:ready; sleep 600"));
             try (ProcessWorker worker =
                     new ProcessWorker(Path.of(arguments[0]), Map.of("models", Map.of("*", model)))) {
                 // Loads the classes, each of which is a file here.

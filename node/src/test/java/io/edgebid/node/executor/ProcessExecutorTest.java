@@ -15,6 +15,7 @@ import io.edgebid.core.worker.TaskExecutor.Execution;
 import io.edgebid.core.worker.TaskExecutor.Progress;
 import io.edgebid.node.config.ProcessExecutorConfig;
 import io.edgebid.node.config.ProcessExecutorConfig.Model;
+import io.edgebid.node.executor.linux.ChildProcesses;
 import io.edgebid.node.transport.NettyEventLoop;
 import io.edgebid.testing.Prerequisites;
 import java.io.IOException;
@@ -27,6 +28,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -41,6 +43,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 @Timeout(60)
 class ProcessExecutorTest {
     private static final long LONG_LEASE = fromMillis(600_000);
+    private static final int HOST_DEPTH = readPids(ProcessHandle.current()).size();
     private static final String PARAMETERS = "$(exit) \"é\"\n\0{port}";
     /** Ignores SIGTERM, and has a descendant that has left its session and its parent. */
     private static final String DAEMONIZING_SCRIPT =
@@ -142,12 +145,12 @@ class ProcessExecutorTest {
         long expiryNanos = loop.nanoTime() + fromMillis(1500);
         loop.execute(task.execution::stop);
         Thread.sleep(200);
-        assertThat(processes).hasSize(2).allMatch(ProcessHandle::isAlive);
+        assertThat(processes).hasSize(2).allMatch(ProcessExecutorTest::isRunning);
 
         loop.execute(workerRuns ? task.execution::kill : () -> task.execution.advance(loop.nanoTime(), expiryNanos));
         Thread.sleep(Math.max(0, expiryNanos - loop.nanoTime()) / 1_000_000);
 
-        assertThat(processes).noneMatch(ProcessHandle::isAlive);
+        assertThat(processes).noneMatch(ProcessExecutorTest::isRunning);
         task.waitUntilEnded();
     }
 
@@ -173,7 +176,7 @@ class ProcessExecutorTest {
         loop.execute(first.execution::kill);
         first.waitUntilEnded();
 
-        assertThat(processes).hasSize(2).noneMatch(ProcessHandle::isAlive);
+        assertThat(processes).hasSize(2).noneMatch(ProcessExecutorTest::isRunning);
         assertThat(new Task(2, LONG_LEASE).waitUntilReady().state().toStringUtf8())
                 .isEqualTo("0,1");
         assertThat(new Task(2, LONG_LEASE).getProgress().failure()).contains("needs 2 accelerator slots");
@@ -199,26 +202,25 @@ class ProcessExecutorTest {
                         .start()
                         .waitFor())
                 .isZero();
-        assertThat(processes).hasSize(2).allMatch(ProcessHandle::isAlive);
+        assertThat(processes).hasSize(2).allMatch(ProcessExecutorTest::isRunning);
         Thread.sleep(Math.max(0, expiryNanos - loop.nanoTime()) / 1_000_000);
 
-        assertThat(processes).noneMatch(ProcessHandle::isAlive);
-        findProcess("nsenter").destroyForcibly();
+        assertThat(processes).noneMatch(ProcessExecutorTest::isRunning);
         task.waitUntilEnded();
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"java", "nsenter"})
-    void taskDiesWithItsWatchdogOrWrapperAndTheNextOneStarts(String program) throws Exception {
+    @ValueSource(booleans = {true, false})
+    void taskDiesWithItsWatchdogOrWrapperAndTheNextOneStarts(boolean killsWatchdog) throws Exception {
         createExecutor(DAEMONIZING_SCRIPT);
         Task task = new Task(3, LONG_LEASE);
         task.waitUntilReady();
         List<ProcessHandle> processes = listTaskProcesses();
 
-        findProcess(program).destroyForcibly();
+        (killsWatchdog ? findProcess("java") : findHolder()).destroyForcibly();
 
         assertThat(task.waitUntilEnded().phase()).isEqualTo(ExecutionPhase.EXECUTION_PHASE_STOPPED);
-        assertThat(processes).hasSize(2).noneMatch(ProcessHandle::isAlive);
+        assertThat(processes).hasSize(2).noneMatch(ProcessExecutorTest::isRunning);
         new Task(3, LONG_LEASE).waitUntilReady();
     }
 
@@ -284,13 +286,39 @@ class ProcessExecutorTest {
                 .orElseThrow();
     }
 
-    private List<ProcessHandle> listTaskProcesses() {
-        ProcessHandle init = findProcess("nsenter")
+    /** The parent of the first process of the task's namespace. */
+    private ProcessHandle findHolder() {
+        return findProcess("java")
                 .children()
-                .flatMap(ProcessHandle::children)
+                .filter(process ->
+                        process.children().anyMatch(init -> readPids(init).size() == HOST_DEPTH + 2))
+                .filter(process -> readPids(process).size() == HOST_DEPTH + 1)
                 .findAny()
                 .orElseThrow();
-        return init.descendants().toList();
+    }
+
+    /** Lists all processes of the task's namespace but its first. */
+    private List<ProcessHandle> listTaskProcesses() {
+        return listNewProcesses().stream()
+                .filter(process -> {
+                    List<String> pids = readPids(process);
+                    return pids.size() == HOST_DEPTH + 2 && !pids.getLast().equals("1");
+                })
+                .toList();
+    }
+
+    /** The host's first process reaps the command of a watchdog that has died. */
+    private static boolean isRunning(ProcessHandle process) {
+        return !ChildProcesses.isZombie(process.pid()) && process.isAlive();
+    }
+
+    /** Returns its id in each namespace, from the outermost. */
+    private static List<String> readPids(ProcessHandle process) {
+        return ChildProcesses.readFile(Path.of("/proc/" + process.pid(), "status"))
+                .lines()
+                .filter(line -> line.startsWith("NSpid:"))
+                .flatMap(line -> Stream.of(line.split("\t", -1)).skip(1))
+                .toList();
     }
 
     private <T> T callOnLoop(Supplier<T> action) {

@@ -1,6 +1,7 @@
 package io.edgebid.node.executor;
 
 import static io.edgebid.node.executor.ProcessWorker.createShellCommand;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
@@ -8,14 +9,18 @@ import io.edgebid.api.json.Json;
 import io.edgebid.core.proto.Assignment;
 import io.edgebid.node.config.ProcessExecutorConfig;
 import io.edgebid.node.config.SecretFiles;
+import io.edgebid.node.executor.driver.SandboxDriver;
+import io.edgebid.node.executor.driver.TaskDriver;
+import io.edgebid.node.executor.driver.TaskHandle;
 import io.edgebid.node.executor.fencing.Watchdog;
 import io.edgebid.node.executor.sandbox.Namespaces;
-import io.edgebid.node.executor.sandbox.PrivateStorage;
 import io.edgebid.node.executor.sandbox.TaskFileSystem;
 import io.edgebid.node.executor.sandbox.TaskUser;
 import io.edgebid.testing.Prerequisites;
+import java.io.BufferedReader;
 import java.io.File;
 import java.io.IOException;
+import java.io.InputStreamReader;
 import java.lang.reflect.Method;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -107,18 +112,30 @@ class ProcessIsolationTest {
     /** The kernel allows all unprivileged users together one such write in 100 ms, so its effect cannot be asserted. */
     @Test
     void unprivilegedNodeLowersOnlyTheSessionOfTheCommand() throws Exception {
-        List<String> words = Namespaces.createTaskBuilder(
-                        1, new PrivateStorage(directory, 0), List.of(), List.of("true"), Map.of())
-                .command();
-        int sessionIndex = words.lastIndexOf(words.getFirst());
+        assertThat(Namespaces.wrapCommand(List.of("true"), Map.of()))
+                .filteredOn(word -> word.contains("/autogroup"))
+                .hasSize(TaskUser.isSeparate() ? 0 : 1);
+    }
 
-        assertThat(words.getFirst()).endsWith("/setsid");
-        assertThat(words.subList(0, sessionIndex))
-                .filteredOn(word -> word.contains("/autogroup"))
-                .hasSize(TaskUser.isSeparate() ? 1 : 0);
-        assertThat(words.subList(sessionIndex, words.size()))
-                .filteredOn(word -> word.contains("/autogroup"))
-                .hasSize(1);
+    @Test
+    void taskHasNoPrivilegeAndNoDescriptorOrMountOfItsNode() throws Exception {
+        try (ProcessWorker worker = createWorker(Map.of(), Map.of())) {
+            assertThat(runScript(worker, "grep -E '^(Cap(Inh|Prm|Eff|Amb)|NoNewPrivs|SigBlk)' /proc/self/status"))
+                    .isEqualTo("SigBlk: Z CapInh: Z CapPrm: Z CapEff: Z CapAmb: Z NoNewPrivs: 1"
+                            .replace("Z", "0".repeat(16)));
+            assertThat(runScript(worker, "grep ^Uid /proc/self/status")).matches("Uid: ([1-9]\\d*) \\1 \\1 \\1");
+            // The script has opened 3, and ls has opened 4.
+            assertThat(runScript(worker, "ls /proc/self/fd")).isEqualTo("0 1 2 3 4");
+            assertThat(runScript(worker, "echo none; readlink /proc/1/root /proc/1/fd/0"))
+                    .isEqualTo("none");
+            assertThat(runScript(
+                            worker,
+                            "echo none; grep -v nosuid /proc/mounts; grep -E '^[^ ]+ /(usr)? [^ ]+ rw' /proc/mounts"))
+                    .isEqualTo("none");
+            assertThat(runScript(
+                            worker, "echo none; find /proc/sys/kernel/core_pattern /sys/kernel -maxdepth 1 -writable"))
+                    .isEqualTo("none");
+        }
     }
 
     @Test
@@ -271,15 +288,20 @@ class ProcessIsolationTest {
         try (Watchdog watchdog = new Watchdog(System::nanoTime);
                 TaskFileSystem fileSystem = new TaskFileSystem(config, directory, List.of(directory.resolve("node")))) {
             watchdog.start();
-            Process task = fileSystem.startProcess(
-                    watchdog.armTimer(), createShellCommand("echo started; read -r _; cat vault/key"), Map.of(), 0);
-            Namespaces.waitForSandbox(task);
-            Namespaces.releaseCommand(task.getOutputStream());
-            Objects.requireNonNull(task.inputReader().readLine(), "the task did not start");
+            TaskHandle task = new SandboxDriver(fileSystem)
+                    .startTask(
+                            watchdog.armTimer(),
+                            new TaskDriver.TaskConfig(
+                                    createShellCommand("echo started; read -r _; cat vault/key"), Map.of(), 0));
+            BufferedReader output = new BufferedReader(new InputStreamReader(task.getStandardOutput(), UTF_8));
+            task.releaseTask();
+            Objects.requireNonNull(output.readLine(), "the task did not start");
             replaceDirectory("shared/vault");
-            task.getOutputStream().close();
+            task.getStandardInput().close();
+            task.waitForTask().join();
+            task.destroyTask();
 
-            assertThat(task.inputReader().lines()).isEmpty();
+            assertThat(output.lines()).isEmpty();
         }
     }
 

@@ -25,6 +25,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -35,6 +36,9 @@ import org.jspecify.annotations.Nullable;
 public final class CommandProcess {
     /** A loading process keeps its launch permit while it has been busy within this time. */
     private static final long LOAD_SAMPLE_INTERVAL = MILLISECONDS.toNanos(100);
+
+    /** How long the descendants of a command may outlive it if it has exited with status 0. */
+    private static final long DESCENDANT_TIMEOUT = MILLISECONDS.toNanos(2000);
 
     private final ProcessContext context;
     private final Model model;
@@ -245,15 +249,28 @@ public final class CommandProcess {
             monitorCommand(CompletableFuture.anyOf(exit, stopRequest, health.getFailure()), permit);
             long startNanos = clock.readNanos();
             listener.onStopping(exit);
+            if (exit.getNow(-1) == 0) {
+                waitForDescendants();
+            }
             return exit.isDone() || killRequest.isDone()
                     ? null
-                    : new GracefulStop(handle.getInit(), CompletableFuture.anyOf(exit, killRequest), clock)
+                    : new GracefulStop(handle, killRequest, clock)
                             .stopProcesses(
                                     startNanos,
                                     MILLISECONDS.toNanos(context.stopTimeoutMs()),
                                     listener::onSignalingSeveralProcesses);
         } finally {
             writer.interrupt();
+        }
+    }
+
+    /** They may still pass on the command's last reports, as in {@code exec > >(tee log)}. */
+    private void waitForDescendants() {
+        long endNanos = clock.readNanos() + DESCENDANT_TIMEOUT;
+        try (PollBackoff backoff = new PollBackoff()) {
+            while (health.hasProcesses() && !killRequest.isDone() && clock.readNanos() < endNanos) {
+                LockSupport.parkNanos(backoff.computeIntervalNanos());
+            }
         }
     }
 

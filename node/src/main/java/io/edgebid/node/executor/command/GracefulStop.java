@@ -3,11 +3,11 @@ package io.edgebid.node.executor.command;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import io.edgebid.node.executor.driver.TaskHandle;
 import io.edgebid.node.executor.health.ActiveClock;
 import io.edgebid.node.executor.linux.Signals;
 import io.edgebid.node.executor.linux.TaskProcessStatus;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -25,8 +25,8 @@ public final class GracefulStop {
     /** How long a process that SIGTERM would end at once may go on computing, as tee does with its last input. */
     private static final long BUSY_TIMEOUT = MILLISECONDS.toNanos(200);
 
-    private final ProcessHandle init;
-    private final CompletableFuture<?> end;
+    private final TaskHandle task;
+    private final CompletableFuture<?> killRequest;
     private final ActiveClock clock;
     private final Set<ProcessId> signaled = new HashSet<>();
     /** Those of them that ignored the signal when they got it. */
@@ -45,13 +45,9 @@ public final class GracefulStop {
     /** With {@code singleProcess}, no other process existed that could have ended its input, or have lost its output */
     public record Result(boolean timedOut, boolean singleProcess) {}
 
-    /**
-     * @param init the first process of the task's PID namespace
-     * @param end completes when the task has exited or must be killed
-     */
-    GracefulStop(ProcessHandle init, CompletableFuture<?> end, ActiveClock clock) {
-        this.init = init;
-        this.end = end;
+    GracefulStop(TaskHandle task, CompletableFuture<?> killRequest, ActiveClock clock) {
+        this.task = task;
+        this.killRequest = killRequest;
         this.clock = clock;
     }
 
@@ -64,12 +60,12 @@ public final class GracefulStop {
     Result stopProcesses(long startNanos, long timeoutNanos, Runnable onSeveralProcesses) {
         boolean signaledDescendants = false;
         try (PollBackoff backoff = new PollBackoff()) {
-            while (!end.isDone()) {
+            while (!killRequest.isDone()) {
                 long elapsedNanos = clock.readNanos() - startNanos;
                 try {
                     // Only once, since a handler may start further processes.
                     boolean includesDescendants = !signaledDescendants && elapsedNanos >= timeoutNanos / 2;
-                    if (signalProcesses(includesDescendants, onSeveralProcesses)) {
+                    if (task.isKilled() || signalProcesses(includesDescendants, onSeveralProcesses)) {
                         break;
                     }
                     signaledDescendants |= includesDescendants;
@@ -87,15 +83,10 @@ public final class GracefulStop {
 
     /** Returns true once all have exited. */
     private boolean signalProcesses(boolean includesDescendants, Runnable onSeveralProcesses) throws IOException {
-        Path initDirectory = Path.of("/proc/" + init.pid());
-        if (!inspected && init.isAlive()) {
-            // It would exit with the command, and the kernel would then kill the descendants.
-            Signals.sendSignal(initDirectory, Signals.SIGSTOP);
-        }
-        List<TaskProcessStatus> processes = TaskProcessStatus.readAll(init);
+        List<TaskProcessStatus> processes = TaskProcessStatus.readAll(task.getInit());
         List<TaskProcessStatus> running =
                 processes.stream().filter(process -> !process.hasExited()).toList();
-        if (!inspected) {
+        if (!inspected && !running.isEmpty()) {
             inspected = true;
             othersRunningNanos = clock.readNanos();
             singleProcess = running.size() <= 1;
@@ -104,12 +95,7 @@ public final class GracefulStop {
             }
         }
         // One that exited during the first listing may have left a child.
-        if (running.isEmpty() && processes.equals(TaskProcessStatus.readAll(init))) {
-            if (!processes.isEmpty()) {
-                // It passes on the command's exit status.
-                Signals.sendSignal(initDirectory, Signals.SIGCONT);
-                waitForEnd(PollBackoff.MAX_INTERVAL);
-            }
+        if (running.isEmpty() && processes.equals(TaskProcessStatus.readAll(task.getInit()))) {
             return true;
         }
         List<TaskProcessStatus> deferred =
@@ -160,6 +146,9 @@ public final class GracefulStop {
     }
 
     private void waitForEnd(long timeoutNanos) {
-        end.copy().completeOnTimeout(null, timeoutNanos, NANOSECONDS).join();
+        CompletableFuture<?> exit = task.waitForTask();
+        (exit.isDone() ? killRequest.copy() : CompletableFuture.anyOf(exit, killRequest))
+                .completeOnTimeout(null, timeoutNanos, NANOSECONDS)
+                .join();
     }
 }

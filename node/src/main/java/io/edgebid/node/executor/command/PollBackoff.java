@@ -11,7 +11,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 final class PollBackoff implements AutoCloseable {
     private static final long MIN_INTERVAL = MILLISECONDS.toNanos(2);
     /** While there are few waits. */
-    static final long MAX_INTERVAL = MILLISECONDS.toNanos(50);
+    private static final long MAX_INTERVAL = MILLISECONDS.toNanos(50);
 
     private static final AtomicInteger OPEN_COUNT = new AtomicInteger();
 

@@ -1,41 +1,88 @@
 package io.edgebid.node.executor.driver;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import io.edgebid.node.executor.linux.ChildProcesses;
 import io.edgebid.node.executor.linux.ProcessDescriptor;
 import io.edgebid.node.executor.sandbox.Namespaces;
+import io.edgebid.node.executor.sandbox.SandboxClient;
+import io.edgebid.node.executor.sandbox.SandboxClient.Sandbox;
+import io.edgebid.node.executor.sandbox.SandboxSpec;
 import io.edgebid.node.executor.sandbox.TaskFileSystem;
+import java.io.Closeable;
+import java.io.FileInputStream;
+import java.io.FileOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
-/** Runs a command of the host in a bubblewrap sandbox. */
-public record SandboxDriver(TaskFileSystem fileSystem) implements TaskDriver {
+/** Runs a command of the host in a sandbox that has only the files which its model names. */
+public final class SandboxDriver implements TaskDriver {
+    private static final int EXIT_POLL_INTERVAL_MS = 50;
+
+    private final TaskFileSystem fileSystem;
+    private @Nullable SandboxClient client;
+    private long clientCreatorPid;
+
+    public SandboxDriver(TaskFileSystem fileSystem) {
+        this.fileSystem = fileSystem;
+    }
+
     @Override
     public TaskHandle startTask(long creatorPid, TaskConfig config) throws IOException, InterruptedException {
-        Process wrapper =
-                fileSystem.startProcess(creatorPid, config.command(), config.environment(), config.memoryMib());
+        SandboxSpec spec =
+                fileSystem.planSandbox(creatorPid, config.command(), config.environment(), config.memoryMib());
+        Sandbox sandbox = connectClient(creatorPid).startSandbox(spec);
+        List<Closeable> streams = new ArrayList<>();
+        boolean attached = false;
         try {
-            if (!Namespaces.waitForSandbox(wrapper)) {
-                String errors = new String(wrapper.getErrorStream().readAllBytes(), UTF_8).strip();
-                throw new IOException("its sandbox exited with status " + wrapper.waitFor() + ": " + errors);
-            }
-            ProcessHandle init = ChildProcesses.findChild(wrapper.toHandle())
+            OutputStream input = new FileOutputStream(sandbox.getStreamPath(0).toFile());
+            streams.add(input);
+            InputStream output = new FileInputStream(sandbox.getStreamPath(1).toFile());
+            streams.add(output);
+            InputStream errors = new FileInputStream(sandbox.getStreamPath(2).toFile());
+            streams.add(errors);
+            Namespaces.lowerSession(sandbox.getCommandPid());
+            ProcessHandle init = ProcessHandle.of(sandbox.getHolderPid())
                     .flatMap(ChildProcesses::findChild)
                     .orElseThrow(() -> new IOException("cannot find the first process of its sandbox"));
-            return new Sandbox(
-                    wrapper, wrapper.onExit().thenApply(Process::exitValue), init, new ProcessDescriptor(init));
-        } catch (IOException | OutOfMemoryError e) {
-            // Even if the signal fails, a sandbox that has not been released exits at the end of its input.
-            wrapper.destroyForcibly();
-            throw e;
+            TaskHandle task = new Task(
+                    init,
+                    sandbox.getCommandPid(),
+                    new ProcessDescriptor(init),
+                    input,
+                    output,
+                    errors,
+                    sandbox.getExitStatus());
+            attached = true;
+            return task;
+        } finally {
+            sandbox.endStart(attached);
+            for (Closeable stream : attached ? List.<Closeable>of() : streams) {
+                stream.close();
+            }
         }
     }
 
-    private record Sandbox(
-            Process wrapper, CompletableFuture<Integer> exitStatus, ProcessHandle init, ProcessDescriptor descriptor)
+    /** A launch that began under an earlier watchdog fails to connect, and so replaces nothing. */
+    private synchronized SandboxClient connectClient(long creatorPid) throws IOException {
+        if (client == null || clientCreatorPid != creatorPid) {
+            client = new SandboxClient(creatorPid);
+            clientCreatorPid = creatorPid;
+        }
+        return client;
+    }
+
+    private record Task(
+            ProcessHandle init,
+            long commandPid,
+            ProcessDescriptor descriptor,
+            OutputStream input,
+            InputStream output,
+            InputStream errors,
+            CompletableFuture<Integer> exitStatus)
             implements TaskHandle {
         @Override
         public ProcessHandle getInit() {
@@ -44,23 +91,23 @@ public record SandboxDriver(TaskFileSystem fileSystem) implements TaskDriver {
 
         @Override
         public OutputStream getStandardInput() {
-            return wrapper.getOutputStream();
+            return input;
         }
 
         @Override
         public InputStream getStandardOutput() {
-            return wrapper.getInputStream();
+            return output;
         }
 
         @Override
         public InputStream getStandardError() {
-            return wrapper.getErrorStream();
+            return errors;
         }
 
         @Override
         public void releaseTask() {
             try {
-                Namespaces.releaseCommand(wrapper.getOutputStream());
+                input.write('\n');
             } catch (IOException _) {
                 // It has been killed, which its exit status shows.
             }
@@ -72,6 +119,22 @@ public record SandboxDriver(TaskFileSystem fileSystem) implements TaskDriver {
         }
 
         @Override
+        public boolean isKilled() throws IOException {
+            return waitUntilGone(0);
+        }
+
+        /**
+         * The first process of a PID namespace outlives all others. But it also waits until the command has been reaped, which
+         * after the watchdog's death is up to the host's first process. In a container, that one may never do so.
+         */
+        private boolean waitUntilGone(int timeoutMs) throws IOException {
+            return descriptor.waitForExit(timeoutMs)
+                    || (exitStatus.isDone()
+                            && ChildProcesses.isZombie(commandPid)
+                            && ChildProcesses.listChildren(init).isEmpty());
+        }
+
+        @Override
         public void killTask() {
             descriptor.kill();
         }
@@ -79,9 +142,11 @@ public record SandboxDriver(TaskFileSystem fileSystem) implements TaskDriver {
         @Override
         public void destroyTask() throws IOException {
             descriptor.kill();
-            try (descriptor) {
-                // The first process of a PID namespace outlives all others.
-                descriptor.waitForExit();
+            try (descriptor;
+                    input) {
+                while (!waitUntilGone(EXIT_POLL_INTERVAL_MS)) {
+                    // A process may take long to release its memory and devices.
+                }
             }
         }
     }

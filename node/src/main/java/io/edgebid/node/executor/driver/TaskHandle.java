@@ -7,7 +7,7 @@ import java.util.concurrent.CompletableFuture;
 
 /** The processes that a {@link TaskDriver} has created. Its owner must call {@link #destroyTask}. */
 public interface TaskHandle {
-    /** Returns the first process of the task's PID namespace. It exits with the command, unless it has had SIGSTOP. */
+    /** Returns the first process of the task's PID namespace. It runs until the task is killed. */
     ProcessHandle getInit();
 
     OutputStream getStandardInput();
@@ -19,8 +19,11 @@ public interface TaskHandle {
     /** Lets the command run. The kernel's timer must already cover its lease. */
     void releaseTask();
 
-    /** Completes with the command's exit status. */
+    /** Completes with the command's exit status. Its descendants may still run. */
     CompletableFuture<Integer> waitForTask();
+
+    /** Returns whether all of its processes have been killed, as by the watchdog. */
+    boolean isKilled() throws IOException;
 
     /** Returns only once the kernel has accepted the SIGKILL. It does not block, and needs no descriptor or thread. */
     void killTask();

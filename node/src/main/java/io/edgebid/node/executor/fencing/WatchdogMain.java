@@ -1,6 +1,7 @@
 package io.edgebid.node.executor.fencing;
 
 import io.edgebid.node.executor.sandbox.Namespaces;
+import io.edgebid.node.executor.sandbox.SandboxServer;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
@@ -10,7 +11,7 @@ import java.io.IOException;
  * tasks die at the deadline even if no process is scheduled again, and at once if this one dies.
  *
  * <p>It writes one byte when it is ready, and then reads deadlines. Once the timer is set to one, it replies with the id of
- * the process that created the namespace.
+ * the process that created the namespace. Other threads run the {@link SandboxServer}. The timer depends on none of them.
  */
 public final class WatchdogMain {
     private WatchdogMain() {}
@@ -23,6 +24,7 @@ public final class WatchdogMain {
         try {
             // The echo shows that both parent death signals are set.
             Namespaces.waitForEcho(creator);
+            new SandboxServer(creator.pid()).start();
             replies.writeByte(0);
             replies.flush();
             for (long deadlineNanos = requests.readLong(); creator.isAlive(); deadlineNanos = requests.readLong()) {

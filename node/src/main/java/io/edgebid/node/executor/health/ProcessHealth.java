@@ -70,7 +70,9 @@ public final class ProcessHealth {
         if (!hasBeenReady() && model.isReadyOn(event)) {
             port.startChecking(getInit());
             // It may close its port before the next check.
-            PortHealth.detectListeners(List.of(port), TcpPorts.readListening());
+            if (TcpPorts.mayHaveSocket(getInit())) {
+                PortHealth.detectListeners(List.of(port), TcpPorts.readListening());
+            }
             recordReport();
             readiness.complete(true);
         }
@@ -125,6 +127,11 @@ public final class ProcessHealth {
     /** Blocks. Returns whether the command was one process at the latest check, and has no more now. */
     public boolean isSingleProcess() {
         return hadOneProcess && countRunning(readProcesses()) <= 1;
+    }
+
+    /** Blocks. */
+    public boolean hasProcesses() {
+        return countRunning(readProcesses()) > 0;
     }
 
     public Model getModel() {

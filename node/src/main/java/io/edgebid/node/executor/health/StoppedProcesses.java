@@ -4,6 +4,7 @@ import static io.edgebid.node.executor.linux.TaskProcessStatus.INIT_PID;
 
 import io.edgebid.node.executor.linux.ChildProcesses;
 import io.edgebid.node.executor.linux.TaskProcessStatus;
+import io.edgebid.node.executor.sandbox.Namespaces;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -68,7 +69,9 @@ record StoppedProcesses(Map<Integer, Long> cpuTicks, boolean blocksTask, boolean
 
     private static boolean hasTaskInput(Path directory) {
         try {
-            return Files.isSameFile(directory.resolve("fd/0"), directory.resolveSibling(INIT_PID + "/fd/0"));
+            return Files.isSameFile(
+                    directory.resolve("fd/0"),
+                    directory.resolveSibling(INIT_PID + "/fd/" + Namespaces.FIRST_STREAM_DESCRIPTOR));
         } catch (IOException _) {
             return false;
         }

@@ -11,9 +11,13 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.BiPredicate;
 
@@ -63,34 +67,55 @@ public final class TcpPorts {
         };
     }
 
+    /** Far cheaper than a read of the table, in which the kernel visits buckets in proportion to the host's memory. */
+    static boolean mayHaveSocket(ProcessHandle init) {
+        return readOwnSockets(init).map(sockets -> !sockets.isEmpty()).orElse(true);
+    }
+
     private static BitSet readOwnPorts(ProcessHandle init, Map<Path, Integer> portsBySocket) {
         BitSet ports = new BitSet();
-        try {
-            TaskProcessStatus.listDirectories(init).forEach(process -> collectPorts(process, portsBySocket, ports));
-        } catch (IOException _) {
-            // The task has just ended.
-        }
+        // A container's root may lack CAP_SYS_PTRACE, and the socket is most likely the task's.
+        readOwnSockets(init).orElse(portsBySocket.keySet()).stream()
+                .map(portsBySocket::get)
+                .filter(Objects::nonNull)
+                .forEach(ports::set);
         return ports;
     }
 
-    private static void collectPorts(Path process, Map<Path, Integer> portsBySocket, BitSet ports) {
+    /** Returns nothing if the node may not read the task's descriptors. */
+    private static Optional<Set<Path>> readOwnSockets(ProcessHandle init) {
+        Set<Path> sockets = new HashSet<>();
+        try {
+            for (Path process : TaskProcessStatus.listDirectories(init)) {
+                if (!collectSockets(process, sockets)) {
+                    return Optional.empty();
+                }
+            }
+        } catch (IOException _) {
+            // The task has just ended.
+        }
+        return Optional.of(sockets);
+    }
+
+    /** Returns false if access was denied. */
+    private static boolean collectSockets(Path process, Set<Path> sockets) {
         try (DirectoryStream<Path> descriptors = Files.newDirectoryStream(process.resolve("fd"))) {
             for (Path descriptor : descriptors) {
                 try {
-                    Integer port = portsBySocket.get(Files.readSymbolicLink(descriptor));
-                    if (port != null) {
-                        ports.set(port);
+                    Path target = Files.readSymbolicLink(descriptor);
+                    if (target.toString().startsWith("socket:")) {
+                        sockets.add(target);
                     }
                 } catch (NoSuchFileException _) {
                     // It has just closed that one, and a later one may be the socket.
                 }
             }
         } catch (AccessDeniedException _) {
-            // A container's root may lack CAP_SYS_PTRACE, and the socket is most likely the task's.
-            portsBySocket.values().forEach(ports::set);
+            return false;
         } catch (IOException | DirectoryIteratorException _) {
             // It has just exited.
         }
+        return true;
     }
 
     private static BitSet readPorts(int expectedState) {

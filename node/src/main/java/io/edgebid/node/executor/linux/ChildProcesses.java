@@ -18,7 +18,7 @@ public final class ChildProcesses {
     private ChildProcesses() {}
 
     /** A child that has exited is listed until it is reaped. */
-    static List<ProcessHandle> listChildren(ProcessHandle parent) {
+    public static List<ProcessHandle> listChildren(ProcessHandle parent) {
         if (!HAS_CHILDREN_FILE) {
             return parent.children().toList();
         }
@@ -38,6 +38,12 @@ public final class ChildProcesses {
     /** Returns the only child of a wrapper, unless it has none or has exited. */
     public static Optional<ProcessHandle> findChild(ProcessHandle parent) {
         return listChildren(parent).stream().findFirst();
+    }
+
+    /** Returns whether all threads of the process have exited, and it has not been reaped. */
+    public static boolean isZombie(long pid) {
+        String status = readFile(Path.of("/proc/" + pid, "status"));
+        return status.contains("\nState:\tZ") && status.contains("\nThreads:\t1\n");
     }
 
     /** Reads a file of /proc. Returns an empty text for a process that has exited. */

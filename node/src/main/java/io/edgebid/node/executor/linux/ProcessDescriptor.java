@@ -14,7 +14,6 @@ import java.lang.foreign.MemorySegment;
  */
 public final class ProcessDescriptor implements AutoCloseable {
     private static final long SYS_PIDFD_OPEN = 434;
-    private static final int EINTR = 4;
     private static final short POLLIN = 1;
 
     private final int descriptor;
@@ -44,23 +43,14 @@ public final class ProcessDescriptor implements AutoCloseable {
         }
     }
 
-    /** Blocks. Must not overlap with {@link #close}. */
-    public void waitForExit() throws IOException {
+    /** Blocks for at most {@code timeoutMs}, and returns whether the process has exited. Must not overlap with {@link #close}. */
+    public boolean waitForExit(int timeoutMs) throws IOException {
         try (Arena arena = Arena.ofConfined()) {
             // A struct pollfd.
             MemorySegment entry = arena.allocate(JAVA_INT, 2);
             entry.set(JAVA_INT, 0, descriptor);
             entry.set(JAVA_SHORT, Integer.BYTES, POLLIN);
-            while (true) {
-                try {
-                    SystemCalls.callFunction("poll", entry.address(), 1, -1);
-                    return;
-                } catch (SystemCalls.ErrnoException e) {
-                    if (e.getErrno() != EINTR) {
-                        throw e;
-                    }
-                }
-            }
+            return SystemCalls.callFunction("poll", entry, 1, timeoutMs) > 0;
         }
     }
 

@@ -11,7 +11,6 @@ public final class Signals {
     public static final int SIGSTOP = 19;
 
     private static final long SYS_PIDFD_SEND_SIGNAL = 424;
-    private static final int ENOENT = 2;
     private static final int ESRCH = 3;
 
     private Signals() {}
@@ -22,7 +21,7 @@ public final class Signals {
         try {
             descriptor = SystemCalls.openFile(directory);
         } catch (SystemCalls.ErrnoException e) {
-            if (e.getErrno() == ENOENT || e.getErrno() == ESRCH) {
+            if (e.getErrno() == SystemCalls.ENOENT || e.getErrno() == ESRCH) {
                 return;
             }
             throw e;

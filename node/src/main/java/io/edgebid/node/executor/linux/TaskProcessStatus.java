@@ -14,6 +14,7 @@ import java.util.stream.Stream;
 /**
  * One process, as the /proc of its task's PID namespace shows it. That lists no other task.
  *
+ * @param parentPid {@link #INIT_PID} for the command too, whose parent is outside the namespace
  * @param state the letter of proc(5)
  * @param handlesSigterm it has a handler for the signal, or blocks it
  */
@@ -85,7 +86,7 @@ public record TaskProcessStatus(
         return new TaskProcessStatus(
                 directory,
                 parsePid(directory),
-                Integer.parseInt(fields[PARENT_INDEX]),
+                Math.max(INIT_PID, Integer.parseInt(fields[PARENT_INDEX])),
                 fields[STATE_INDEX].charAt(0),
                 Integer.parseInt(fields[THREAD_COUNT_INDEX]),
                 Long.parseLong(fields[USER_TICKS_INDEX]) + Long.parseLong(fields[SYSTEM_TICKS_INDEX]),

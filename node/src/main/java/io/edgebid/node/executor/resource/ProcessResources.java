@@ -39,6 +39,11 @@ public final class ProcessResources {
         return Math.clamp(portCount - foreignPorts.cardinality() - busyServerCount, 0, maxProcessCount);
     }
 
+    /** Includes preparations. */
+    public int countExecutions() {
+        return usedPorts.cardinality() - serverCount;
+    }
+
     public void updateForeignPorts(BitSet listeningPorts) {
         for (int port = firstPort; port < firstPort + portCount; port++) {
             // A socket that is bound but does not listen is found only by a failed bind.
@@ -50,7 +55,7 @@ public final class ProcessResources {
 
     /** If no port is free, {@code evictServer} returns that of a server which it has told to stop, if there is one. */
     public Allocation allocate(Assignment assignment, Supplier<OptionalInt> evictServer) throws StartException {
-        if (usedPorts.cardinality() - serverCount >= maxProcessCount) {
+        if (countExecutions() >= maxProcessCount) {
             throw new StartException("a node runs at most " + maxProcessCount + " processes");
         }
         List<Integer> slots = slotAllocator.allocate(assignment);

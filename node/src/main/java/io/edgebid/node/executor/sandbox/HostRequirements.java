@@ -14,7 +14,7 @@ public record HostRequirements(Path root) {
     /** Returns the likely cause of a failure to create the namespaces, with its remedy. */
     public String explainNamespaceFailure(boolean separateUser) {
         if (separateUser) {
-            return "a root node needs CAP_SYS_ADMIN, Linux 5.12, util-linux and bubblewrap 0.5; provide them, or run the node as another user";
+            return "a root node needs CAP_SYS_ADMIN, Linux 5.12 and util-linux; provide them, or run the node as another user";
         }
         if (hasSetting("kernel/apparmor_restrict_unprivileged_userns", "1")) {
             return "AppArmor restricts user namespaces; load the profile edgebid.apparmor (docs/operations.md#host-requirements),"
@@ -26,7 +26,7 @@ public record HostRequirements(Path root) {
         if (hasSetting("user/max_user_namespaces", "0")) {
             return "user namespaces are disabled; run: sysctl user.max_user_namespaces=10000";
         }
-        return "it needs Linux 5.12 with util-linux, bubblewrap 0.5 and unprivileged user namespaces (see docs/workloads.md)";
+        return "it needs Linux 5.12 with util-linux and unprivileged user namespaces (see docs/workloads.md)";
     }
 
     /** Only warnings, since the models need not use these devices. */

@@ -8,6 +8,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -30,6 +31,7 @@ final class ModelPaths {
     private final Collection<Path> untrustedDirectories;
     private final List<Path> searchPath;
     private final Set<ResolvedPath> paths = new LinkedHashSet<>();
+    private final Set<Path> installations = new HashSet<>();
     private final List<Path> namedPaths = new ArrayList<>();
 
     /**
@@ -124,7 +126,7 @@ final class ModelPaths {
     /** Adds a directory of programs, and the prefix that has their libraries unless it also holds unrelated files. */
     private void addInstallation(Path directory) {
         Path prefix = directory.resolveSibling("");
-        if (addPath(directory).isPresent() && isProgramDirectory(directory)) {
+        if (installations.add(directory) && addPath(directory).isPresent() && isProgramDirectory(directory)) {
             boolean general = prefix.getNameCount() <= 1
                     || prefix.resolveSibling("").endsWith("home")
                     || prefix.equals(USER_HOME)

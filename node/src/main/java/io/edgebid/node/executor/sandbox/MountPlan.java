@@ -1,5 +1,7 @@
 package io.edgebid.node.executor.sandbox;
 
+import io.edgebid.node.executor.sandbox.SandboxSpec.Kind;
+import io.edgebid.node.executor.sandbox.SandboxSpec.Mount;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
@@ -15,21 +17,10 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 
-/** Turns an allow-list into the options with which bubblewrap builds one task's root directory. */
+/** Turns an allow-list into the mounts of one task's root directory. */
 final class MountPlan {
-    /** Bubblewrap takes 9,000 arguments, and its time grows with the square of the mount count. */
+    /** Each takes time at every launch, and a descriptor during it. */
     private static final int MAX_MOUNT_COUNT = 1000;
-
-    enum Kind {
-        READ_ONLY,
-        WRITABLE,
-        /** An empty, writable directory in memory. */
-        PRIVATE,
-        /** A read-only directory that has only the mounts below it. */
-        SKELETON,
-        LINK,
-        PROC
-    }
 
     private final PrivatePaths privatePaths;
     private final Set<Path> hiddenDirectories;
@@ -63,9 +54,8 @@ final class MountPlan {
     }
 
     /** Ends the planning. */
-    List<String> createOptions(Path startDirectory, PrivateStorage storage) throws IOException {
-        List<String> options = new ArrayList<>(List.of("--chdir", startDirectory.toString()));
-        List<String> remounts = new ArrayList<>(List.of("--remount-ro", "/"));
+    List<Mount> createMounts() throws IOException {
+        List<Mount> mounts = new ArrayList<>();
         for (Path path = kindsByPath.firstKey(); path != null; path = kindsByPath.higherKey(path)) {
             Kind kind = findKind(path);
             Kind outer = findKind(path.resolveSibling(""));
@@ -78,30 +68,18 @@ final class MountPlan {
             if (isBind(kind) && leadsToHiddenDirectory(path)) {
                 excludeHiddenDirectories(path, kind);
             }
-            String name = path.toString();
-            // Otherwise bubblewrap creates the parents with mode 0700.
-            options.addAll(List.of("--dir", path.resolveSibling("").toString()));
-            options.addAll(
-                    switch (findKind(path)) {
-                        case READ_ONLY -> List.of("--ro-bind-try", name, name);
-                        case WRITABLE -> List.of("--dev-bind", name, name);
-                        case PRIVATE -> List.of("--bind", storage.addDirectory(), name);
-                        case SKELETON -> List.of("--tmpfs", name);
-                        case LINK -> List.of("--symlink", String.valueOf(targetsByLink.get(path)), name);
-                        case PROC -> List.of("--proc", name);
-                    });
-            if (findKind(path) == Kind.SKELETON) {
-                remounts.addAll(List.of("--remount-ro", name));
-            }
+            mounts.add(new Mount(
+                    findKind(path),
+                    path.toString(),
+                    targetsByLink.getOrDefault(path, Path.of("")).toString()));
         }
         if (kindsByPath.size() > MAX_MOUNT_COUNT) {
             throw new IOException(
                     "its paths need %d mounts, and the limit is %d; list fewer paths, or none that contains the node's files"
                             .formatted(kindsByPath.size(), MAX_MOUNT_COUNT));
         }
-        options.addAll(remounts);
         privatePaths.watchBinds(listCoversByBind(), hiddenDirectories);
-        return options;
+        return mounts;
     }
 
     /** Returns each mounted path of the host, with the mounts below it that hide the host's files. */

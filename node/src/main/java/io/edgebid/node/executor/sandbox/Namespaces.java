@@ -2,41 +2,51 @@ package io.edgebid.node.executor.sandbox;
 
 import java.io.DataInputStream;
 import java.io.IOException;
-import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 
 /** Builds the commands that confine processes. When a PID namespace's first process dies, the kernel kills the rest. */
 public final class Namespaces {
+    /** A sandbox's first process and its parent keep the command's standard streams, from this descriptor on. */
+    public static final int FIRST_STREAM_DESCRIPTOR = 3;
+
     private static final String SYSTEM_PATH = "/usr/bin:/bin:/usr/sbin:/sbin";
 
     /**
-     * The niceness of tasks and their wrappers. At the node's own, a burst of them would leave it too little processor time
+     * The niceness of tasks, and of the threads that build their sandboxes. At the node's own, a burst of them would leave it too little processor time
      * to keep their leases (journal/bug-tasks-starve-their-node.md).
      */
-    private static final int TASK_NICENESS = 10;
+    static final int TASK_NICENESS = 10;
 
     /**
      * Outside a cgroup with a processor controller, Linux shares time among sessions, and {@code nice} counts only within
      * one. The write fails without such scheduling, and for an unprivileged user who repeats it within 100 ms.
      */
     private static final String LOWER_SESSION_SCRIPT =
-            "{ echo " + TASK_NICENESS + " >/proc/self/autogroup; } 2>/dev/null; exec \"$@\"";
+            "{ echo " + TASK_NICENESS + " >/proc/self/autogroup; } 2>/dev/null; ";
 
     private Namespaces() {}
 
-    /** Starts the node's namespace, in which the node's user may mount. Its first process echoes its input. */
+    /** Starts the node's namespace. Its first process echoes its input. */
     public static Process startNodeNamespace() throws IOException {
+        return startProcess(joinWords(List.of(findProgram("setpriv"), "--pdeathsig", "KILL"), createHolderCommand()));
+    }
+
+    /** Returns a command that creates PID, mount and IPC namespaces, whose first process echoes its input and dies with it. */
+    static List<String> createHolderCommand() throws IOException {
         // Ignoring SIGCHLD makes the kernel reap the orphans that the first process inherits.
-        return startProcess(joinWords(
-                List.of(findProgram("setpriv"), "--pdeathsig", "KILL", findProgram("unshare")),
-                List.of("--pid", "--fork", "--kill-child", "--mount-proc", "--propagation", "slave"),
-                TaskUser.isSeparate() ? List.of() : List.of("--user", "--map-root-user"),
-                List.of("--", findProgram("env"), "--ignore-signal=CHLD", findProgram("cat"))));
+        return joinWords(
+                List.of(findProgram("unshare"), "--pid", "--ipc", "--fork", "--kill-child", "--mount-proc"),
+                List.of(
+                        "--propagation",
+                        "slave",
+                        "--",
+                        findProgram("env"),
+                        "--ignore-signal=CHLD",
+                        findProgram("cat")));
     }
 
     /** Starts a process that echoes its input, in a user namespace that has no mappings yet. */
@@ -51,72 +61,32 @@ public final class Namespaces {
     }
 
     /**
-     * Returns a builder that runs {@code command} in a sandbox, inside the namespace that the process {@code creatorPid}
-     * created. The command has its own session, so that a signal to its process group does not reach its wrappers.
-     * It waits for {@link #releaseCommand}.
+     * Returns words that run {@code command} once they have read a line. The OOM killer picks it before any process that has
+     * no adjustment. They need the variables of {@link #listAliases}.
      */
-    public static ProcessBuilder createTaskBuilder(
-            long creatorPid,
-            PrivateStorage storage,
-            List<String> mountOptions,
-            List<String> command,
-            Map<String, String> environment)
-            throws IOException {
-        // Under other names, variables such as LD_PRELOAD do not act on the wrappers. Arguments would show in ps.
-        Map<String, String> aliases = new HashMap<>();
+    public static List<String> wrapCommand(List<String> command, Map<String, String> environment) throws IOException {
         StringBuilder assignments = new StringBuilder("-i");
-        environment.forEach((name, value) -> {
-            aliases.put("EDGEBID_" + name, value);
-            assignments.append(" %1$s=${EDGEBID_%1$s}".formatted(name));
-        });
-        boolean separate = TaskUser.isSeparate();
-        String namespaces = "/proc/" + creatorPid + "/ns/";
-        // Root owns the pipes, and many programs open them again by these names.
-        String sharePipes = separate ? findProgram("chmod") + " a+rw /dev/stdin /dev/stdout /dev/stderr; " : "";
-        // As the first process, the command would ignore unhandled signals, and its descendants would live until it had
-        // released its memory and devices. The OOM killer picks it before any process that has no adjustment.
-        String initScript = "echo; read -r _ || exit; (echo 1000 >/proc/self/oom_score_adj; " + sharePipes
-                + "exec \"$@\") || exit; " + createFilterWaitScript();
-        List<String> lowerSession = List.of(findProgram("sh"), "-c", LOWER_SESSION_SCRIPT, "edgebid");
-        ProcessBuilder builder = createDetachedBuilder(joinWords(
-                // An unprivileged write here would make the one for the command's session fail.
-                separate ? lowerSession : List.of(),
-                List.of(findProgram("nice"), "-n", Integer.toString(TASK_NICENESS), findProgram("nsenter")),
-                separate ? List.of() : List.of("--preserve-credentials", "--user=" + namespaces + "user"),
-                List.of("--mount=" + namespaces + "mnt", "--pid=" + namespaces + "pid_for_children", "--"),
-                List.of(findProgram("unshare"), "--mount", "--propagation", "slave", "--"),
-                storage.createWrapper(findProgram("sh"), findProgram("mount"), findProgram("mkdir")),
-                List.of(findProgram("bwrap"), "--die-with-parent", "--unshare-pid", "--as-pid-1", "--unshare-ipc"),
-                separate ? List.of() : TaskUser.listMappingOptions(),
-                mountOptions,
-                List.of(findProgram("sh"), "-c", initScript, "edgebid", findProgram("setsid")),
-                lowerSession,
-                separate ? joinWords(List.of(findProgram("setpriv")), TaskUser.listSetprivOptions()) : List.of(),
-                List.of(findProgram("env"), "-S", assignments.toString()),
-                command));
-        builder.environment().putAll(aliases);
-        return builder;
+        environment.keySet().forEach(name -> assignments.append(" %1$s=${EDGEBID_%1$s}".formatted(name)));
+        String script = "read -r _ || exit; echo 1000 >/proc/self/oom_score_adj; "
+                + (TaskUser.isSeparate() ? "" : LOWER_SESSION_SCRIPT) + "exec \"$@\"";
+        return joinWords(
+                List.of(findProgram("sh"), "-c", script, "edgebid", findProgram("env"), "-S", assignments.toString()),
+                command);
     }
 
-    /** Gives the readers of the task's own pipes 2 s in all to pass on its last reports, as in {@code exec > >(tee log)}. */
-    private static String createFilterWaitScript() throws IOException {
-        return """
-                count=0
-                for input in /proc/[0-9]*/fd/0; do
-                  while [ -p $input ] && ! [ $input -ef /proc/self/fd/0 ] && [ $((count += 1)) -le 40 ]; do %s 0.05; done
-                done
-                exit 0""".formatted(findProgram("sleep"));
+    /** Under other names, variables such as LD_PRELOAD do not act on the wrappers. Arguments would show in ps. */
+    static List<String> listAliases(Map<String, String> environment) {
+        return environment.entrySet().stream()
+                .map(variable -> "EDGEBID_" + variable.getKey() + "=" + variable.getValue())
+                .toList();
     }
 
-    /** Blocks until the sandbox is complete and waits for {@link #releaseCommand}. Returns false if it has exited instead. */
-    public static boolean waitForSandbox(Process wrapper) throws IOException {
-        return wrapper.getInputStream().read() >= 0;
-    }
-
-    /** Lets the sandbox whose standard input is {@code input} run its command. */
-    public static void releaseCommand(OutputStream input) throws IOException {
-        input.write('\n');
-        input.flush();
+    /** For a root node, whose writes have no rate limit. The command of any other node lowers its own session. */
+    public static void lowerSession(long pid) throws IOException {
+        Path file = Path.of("/proc/" + pid, "autogroup");
+        if (TaskUser.isSeparate() && Files.exists(file)) {
+            Files.writeString(file, Integer.toString(TASK_NICENESS));
+        }
     }
 
     /** Returns a builder for a process that gets neither the node's environment nor the signals from its terminal. */
@@ -131,7 +101,7 @@ public final class Namespaces {
         return joinWords(
                 List.of(
                         Path.of(System.getProperty("java.home"), "bin", "java").toString(),
-                        "-Xmx16m",
+                        "-Xmx32m",
                         "-XX:+UseSerialGC",
                         "-XX:TieredStopAtLevel=1",
                         "-XX:-UsePerfData",
@@ -144,14 +114,19 @@ public final class Namespaces {
                 arguments);
     }
 
+    /** The JVM may mount: if the node is not root, it gets a user namespace. */
     public static ProcessBuilder createJvmBuilder(List<String> command) throws IOException {
-        ProcessBuilder builder = createDetachedBuilder(command).redirectError(ProcessBuilder.Redirect.INHERIT);
+        List<String> userNamespace = TaskUser.isSeparate()
+                ? List.of()
+                : joinWords(List.of(findProgram("unshare")), TaskUser.listMappingOptions());
+        ProcessBuilder builder =
+                createDetachedBuilder(joinWords(userNamespace, command)).redirectError(ProcessBuilder.Redirect.INHERIT);
         // In the C locale a JVM cannot name a path that is not ASCII.
         builder.environment().put("LC_ALL", "C.UTF-8");
         return builder;
     }
 
-    private static String findProgram(String name) throws IOException {
+    static String findProgram(String name) throws IOException {
         String searchPath = SYSTEM_PATH + ":" + System.getenv().getOrDefault("PATH", "");
         return Stream.of(searchPath.split(":", -1))
                 .map(directory -> Path.of(directory, name))

@@ -16,7 +16,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Gives the tasks of a root node the rights of a path's owner, without changing any file. It puts an ID-mapped mount over
- * the path in the node's namespace, from which bubblewrap takes its mounts.
+ * the path in the node's namespace, from which each sandbox takes its mounts.
  */
 final class OwnerMapper {
     private static final Logger LOG = LoggerFactory.getLogger(OwnerMapper.class);

@@ -5,7 +5,7 @@ import static java.util.Objects.requireNonNullElse;
 import io.edgebid.api.json.InvalidInputException;
 import io.edgebid.node.config.ProcessExecutorConfig;
 import io.edgebid.node.config.ProcessExecutorConfig.Model;
-import io.edgebid.node.executor.sandbox.MountPlan.Kind;
+import io.edgebid.node.executor.sandbox.SandboxSpec.Kind;
 import java.io.IOException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
@@ -41,6 +41,9 @@ public final class TaskFileSystem implements AutoCloseable {
             "/var/lib", "ca-certificates");
 
     private static final List<String> PRIVATE_DIRECTORIES = List.of("/tmp", "/var/tmp", "/dev/shm", "/dev/mqueue");
+    /** Leaves room for the temporary files and shared memory of a task that declares little memory. */
+    private static final long MIN_STORAGE_MIB = 64;
+
     private static final Path ROOT = Path.of("/");
     private static final Path PROC = Path.of("/proc");
     private static final Path DEV = Path.of("/dev");
@@ -51,6 +54,7 @@ public final class TaskFileSystem implements AutoCloseable {
     private final List<Path> nodePaths;
     private final PrivatePaths privatePaths = new PrivatePaths();
     private final @Nullable OwnerMapper ownerMapper = TaskUser.isSeparate() ? new OwnerMapper() : null;
+    private final List<Integer> groupIds = TaskUser.listGroupIds();
     private final List<Path> writablePaths = new ArrayList<>();
     /** Where a task starts and its relative paths begin, unless that is its /tmp. */
     private final @Nullable Path baseDirectory;
@@ -117,10 +121,10 @@ public final class TaskFileSystem implements AutoCloseable {
     }
 
     /**
-     * Blocks. Starts {@code command} in the namespace that the process {@code creatorPid} created. {@code memoryMib} limits
+     * Blocks. Plans the sandbox of {@code command} in the namespace that the process {@code creatorPid} created. {@code memoryMib} limits
      * its private directories.
      */
-    public Process startProcess(
+    public SandboxSpec planSandbox(
             long creatorPid, List<String> command, Map<String, String> modelEnvironment, long memoryMib)
             throws IOException, InterruptedException {
         Map<String, String> environment = addSearchPath(modelEnvironment);
@@ -152,14 +156,13 @@ public final class TaskFileSystem implements AutoCloseable {
         if (ownerMapper != null) {
             ownerMapper.mapOwners(creatorPid, ownedPaths);
         }
-        Path hiddenDirectory = privatePaths.listDirectories().stream()
-                .filter(Files::isDirectory)
-                .max(Path::compareTo)
-                .orElseThrow(() -> new IOException("the node's data directory is missing"));
-        PrivateStorage storage = new PrivateStorage(hiddenDirectory, memoryMib);
-        List<String> mountOptions = plan.createOptions(startDirectory, storage);
-        return Namespaces.createTaskBuilder(creatorPid, storage, mountOptions, command, environment)
-                .start();
+        return new SandboxSpec(
+                plan.createMounts(),
+                Math.max(MIN_STORAGE_MIB, memoryMib),
+                startDirectory.toString(),
+                Namespaces.wrapCommand(command, environment),
+                Namespaces.listAliases(environment),
+                groupIds);
     }
 
     @Override

@@ -1,11 +1,12 @@
 package io.edgebid.node.executor.sandbox;
 
+import java.io.BufferedReader;
 import java.io.IOException;
-import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The user that task processes run as: {@code nobody} if the node is root, and otherwise the node's. */
 public final class TaskUser {
@@ -17,10 +18,21 @@ public final class TaskUser {
     /** The groups to which distributions give accelerators and cameras. */
     private static final List<String> DEVICE_GROUPS = List.of("video", "render");
 
+    private static volatile @Nullable Boolean separate;
+
     private TaskUser() {}
 
     /** Root cannot become another user inside a user namespace that maps no other, such as that of {@code unshare -r}. */
     public static boolean isSeparate() throws IOException {
+        Boolean result = separate;
+        if (result == null) {
+            result = readSeparate();
+            separate = result;
+        }
+        return result;
+    }
+
+    private static boolean readSeparate() throws IOException {
         return getNodeUid() == 0
                 && Files.readAllLines(SELF.resolve("uid_map")).stream()
                         .map(line -> line.strip().split(" +", -1))
@@ -44,45 +56,33 @@ public final class TaskUser {
         return hasMode(path, STICKY);
     }
 
-    /** For a task that is {@link #isSeparate}. */
-    static List<String> listSetprivOptions() {
-        List<String> groups = Stream.concat(
-                        Stream.of(Integer.toString(NOBODY)),
-                        DEVICE_GROUPS.stream().filter(TaskUser::hasGroup))
-                .toList();
-        return List.of(
-                "--reuid=" + NOBODY,
-                "--regid=" + NOBODY,
-                "--groups=" + String.join(",", groups),
-                "--inh-caps=-all",
-                "--no-new-privs",
-                "--");
+    /** Blocks. Returns the groups of a task that {@link #isSeparate}, and none for any other. */
+    static List<Integer> listGroupIds() throws IOException {
+        if (!isSeparate()) {
+            return List.of();
+        }
+        Process lookup = new ProcessBuilder(
+                        Stream.concat(Stream.of(Namespaces.findProgram("getent"), "group"), DEVICE_GROUPS.stream())
+                                .toList())
+                .start();
+        try (BufferedReader lines = lookup.inputReader()) {
+            // Each line is NAME:PASSWORD:ID:MEMBERS.
+            return Stream.concat(Stream.of(NOBODY), lines.lines().map(line -> Integer.valueOf(line.split(":", -1)[2])))
+                    .toList();
+        }
     }
 
-    /** Bubblewrap's options for any other task. */
+    /** The options of unshare for any other. Its user is never root there, so its programs get no capabilities. */
     static List<String> listMappingOptions() throws IOException {
         int uid = getNodeUid();
-        String gid = Files.getAttribute(SELF, "unix:gid").toString();
         return List.of(
-                "--unshare-user",
-                "--uid",
-                Integer.toString(uid == 0 ? NOBODY : uid),
-                "--gid",
-                gid,
-                "--cap-drop",
-                "ALL");
+                "--map-user=" + (uid == 0 ? NOBODY : uid),
+                "--map-group=" + Files.getAttribute(SELF, "unix:gid"),
+                "--keep-caps",
+                "--");
     }
 
     private static boolean hasMode(Path path, int bit) throws IOException {
         return ((int) Files.getAttribute(path, "unix:mode") & bit) != 0;
-    }
-
-    private static boolean hasGroup(String name) {
-        try {
-            FileSystems.getDefault().getUserPrincipalLookupService().lookupPrincipalByGroupName(name);
-            return true;
-        } catch (IOException _) {
-            return false;
-        }
     }
 }
