@@ -14,6 +14,7 @@
     <module>api</module>
     <module>node</module>
     <module>client</module>
+    <module>gateway</module>
     <module>install</module>
     <module>dashboard</module>
     <module>lab</module>
@@ -49,6 +50,11 @@
       <dependency>
         <groupId>io.edgebid</groupId>
         <artifactId>edgebid-client</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.edgebid</groupId>
+        <artifactId>edgebid-gateway</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>
@@ -104,6 +110,11 @@
         <groupId>com.google.protobuf</groupId>
         <artifactId>protobuf-java</artifactId>
         <version>${protobuf.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>org.bouncycastle</groupId>
+        <artifactId>bcpkix-jdk18on</artifactId>
+        <version>1.87</version>
       </dependency>
       <dependency>
         <groupId>com.tngtech.archunit</groupId>

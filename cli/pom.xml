@@ -21,6 +21,10 @@
       <artifactId>edgebid-lab</artifactId>
     </dependency>
     <dependency>
+      <groupId>io.edgebid</groupId>
+      <artifactId>edgebid-gateway</artifactId>
+    </dependency>
+    <dependency>
       <groupId>info.picocli</groupId>
       <artifactId>picocli</artifactId>
       <version>4.7.7</version>

@@ -1,81 +1,56 @@
 #!/usr/bin/env python3
-"""A model server that finds a bright vehicle in each frame, and counts those that cross the middle from left to right.
+"""Counts the bright vehicles that cross each camera's middle, and sends each frame's result to a consumer as a UDP datagram."""
 
-A task's parameters are the HOST:PORT of its consumer, which gets each result as a UDP datagram.
-"""
+import contextlib, json, socket, sys, threading, time
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
-import argparse
-import asyncio
-import json
-import time
-from urllib.parse import urlsplit
-
-from json_streams import read_message
-from model_server import Task, serve_tasks
-
+WIDTH, HEIGHT, INDEX_BYTES = 160, 90, 8
 BRIGHT_PIXELS = bytes(value >= 200 for value in range(256))
+cameras = {}
 
 
-def load_detector(load_time_s):
-    """Stands in for loading weights. Returns a function from a gray image to the [x, y] of a vehicle, or None."""
-    time.sleep(load_time_s)
+class Camera:
+    def __init__(self, settings):
+        self.identity = {"origin": settings["origin"], "task": settings["task"], "fencing_token": int(settings["fencing_token"])}
+        self.state = json.loads(settings["state"] or '{"frame_index": -1, "processed_frame_count": 0, "vehicle_count": 0, "approaching": false}')
+        self.consumer = socket.getaddrinfo(*settings["consumer"].rsplit(":", 1), type=socket.SOCK_DGRAM)[0]
+        self.listener = socket.create_server((settings["host"], int(settings["port"])))
+        self.lock, self.stopped = threading.Lock(), False
+        threading.Thread(target=self.receive_frames, daemon=True).start()
 
-    def detect_vehicle(pixels, width):
-        index = pixels.translate(BRIGHT_PIXELS).find(b"\1" * 4)
-        return None if index < 0 else [index % width, index // width]
+    def receive_frames(self):
+        while not self.stopped:
+            with contextlib.suppress(OSError), self.listener.accept()[0] as connection, connection.makefile("rb") as frames:
+                while not self.stopped and len(frame := frames.read(INDEX_BYTES + WIDTH * HEIGHT)) == INDEX_BYTES + WIDTH * HEIGHT:
+                    self.publish_result(int.from_bytes(frame[:INDEX_BYTES], "big"), frame[INDEX_BYTES:].translate(BRIGHT_PIXELS).find(b"\1" * 4))
 
-    return detect_vehicle
-
-
-class CameraTask(Task):
-    def __init__(self, detect_vehicle):
-        self.detect_vehicle = detect_vehicle
-        self.state = {"frame_index": None, "processed_frame_count": 0, "vehicle_count": 0, "approaching": False}
-        self.identity = None
-        self.consumer = None
-
-    async def restore_state(self, instruction):
-        if instruction["checkpoint"]:
-            self.state = json.loads(instruction["checkpoint"])
-        self.identity = {key: instruction.get(key) for key in ("origin", "task", "fencing_token")}
-        if self.consumer is None:
-            address = urlsplit("//" + instruction["parameters"])
-            if not (address.hostname and address.port):
-                raise ValueError("parameters must be the HOST:PORT of the consumer")
-            self.consumer, _ = await asyncio.get_running_loop().create_datagram_endpoint(
-                asyncio.DatagramProtocol, remote_addr=(address.hostname, address.port)
-            )
-
-    def get_checkpoint(self):
-        return json.dumps(self.state)
-
-    async def serve_gateway(self, reader, _writer):
-        while True:
-            frame = await read_message(reader)
-            pixels = await reader.readexactly(frame["width"] * frame["height"])
-            # A gateway begins each connection with its newest frame, which the last execution may have had.
-            if frame["index"] != self.state["frame_index"]:
-                position = await asyncio.to_thread(self.detect_vehicle, pixels, frame["width"])
-                self.publish_result(frame, position)
-
-    def publish_result(self, frame, position):
-        """Has no await, so that a checkpoint covers exactly the published results."""
-        state = self.state
-        state["frame_index"] = frame["index"]
-        state["processed_frame_count"] += 1
-        if position:
-            approaching = position[0] < frame["width"] // 2
-            if state["approaching"] and not approaching:
-                state["vehicle_count"] += 1
-            state["approaching"] = approaching
-        self.consumer.sendto(json.dumps({**self.identity, **state, "position": position}).encode())
-
-    def close(self):
-        if self.consumer:
-            self.consumer.abort()
+    def publish_result(self, frame_index, vehicle_offset):
+        with self.lock, socket.socket(self.consumer[0], socket.SOCK_DGRAM) as sender:  # A state covers exactly the published results.
+            if not self.stopped:
+                approaching = vehicle_offset % WIDTH < WIDTH // 2 if vehicle_offset >= 0 else self.state["approaching"]
+                self.state = {"frame_index": frame_index, "processed_frame_count": self.state["processed_frame_count"] + 1, "approaching": approaching,
+                              "vehicle_count": self.state["vehicle_count"] + (self.state["approaching"] and not approaching)}
+                sender.sendto(json.dumps(self.identity | self.state).encode(), self.consumer[4])
 
 
-parser = argparse.ArgumentParser(description=__doc__)
-parser.add_argument("--load-time-s", type=float, default=5)
-detector = load_detector(parser.parse_args().load_time_s)
-asyncio.run(serve_tasks(lambda: CameraTask(detector)))
+class ControlHandler(BaseHTTPRequestHandler):
+    """Answers the http_calls of executor.json."""
+
+    def do_POST(self):
+        cameras[self.path] = Camera(json.loads(self.rfile.read(int(self.headers["Content-Length"]))))
+        self.do_GET()
+
+    def do_GET(self):
+        self.wfile.write(b"HTTP/1.0 200 OK\r\n\r\n" + json.dumps(cameras[self.path].state).encode() if self.path in cameras else b"HTTP/1.0 404 Not Found\r\n\r\n")
+
+    def do_DELETE(self):
+        if camera := cameras.get(self.path):
+            with camera.lock, camera.listener:
+                camera.stopped = True
+                camera.listener.shutdown(socket.SHUT_RDWR)
+        self.do_GET()
+        cameras.pop(self.path, None)
+
+
+time.sleep(5)  # Stands in for loading weights.
+ThreadingHTTPServer(("127.0.0.1", int(sys.argv[1])), ControlHandler).serve_forever()

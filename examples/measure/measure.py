@@ -3,24 +3,22 @@
 
 import argparse
 import asyncio
-import http.client
 import itertools
 import json
+import shlex
+import socket
 import subprocess
 import sys
 import threading
 import time
-import urllib.request
 import uuid
 from collections import namedtuple
 from contextlib import ExitStack
 from pathlib import Path
 
-EXAMPLES = Path(__file__).resolve().parent.parent
-sys.path.insert(0, str(EXAMPLES / "common"))
-
 from steps import FAULTS, MOVES, ORIGIN, LocalCity, wait_until
 
+EXAMPLES = Path(__file__).resolve().parent.parent
 # A phase is over once this many frames or tokens have followed it.
 SETTLING_COUNT = 30
 
@@ -30,27 +28,28 @@ Arrival = namedtuple("Arrival", ["time_s", "index"])
 class Observer:
     """Runs an example's programs, and records the arrival time and the sequence number of each frame or token."""
 
-    def __init__(self, directory, cleanup):
-        self.directory = directory
+    def __init__(self, arguments, cleanup):
+        self.arguments = arguments
         self.cleanup = cleanup
         self.arrivals = []
         self.errors = []
         self.allows_state_loss = False  # After a fault, a task continues from an older checkpoint.
 
     def start_program(self, *arguments):
-        process = self.cleanup.enter_context(subprocess.Popen([sys.executable, *arguments], stdout=subprocess.PIPE))
-        self.cleanup.callback(process.terminate)
+        process = self.cleanup.enter_context(subprocess.Popen(arguments, stdout=subprocess.PIPE))
+        self.cleanup.callback(process.kill)
         return process.stdout
 
-    def start_gateway(self, example, *arguments):
-        programs = [EXAMPLES / "measure/emulate_links.py", EXAMPLES / example / "gateway.py"]
-        return self.start_program(*programs, "--dir", self.directory, "--site", ORIGIN, *arguments)
+    def start_gateway(self, *options):
+        """Returns its base URL."""
+        options = ["--dir", self.arguments.dir, "--site", ORIGIN, "--listen", "127.0.0.1:0", *options]
+        return self.start_program(*shlex.split(self.arguments.edgebid), "gateway", *options).readline().decode().strip()
 
     def start_thread(self, function, *arguments):
         def run_function():
             try:
                 function(*arguments)
-            except (OSError, ValueError, http.client.HTTPException) as error:
+            except (OSError, ValueError) as error:
                 self.errors.append(repr(error))
 
         threading.Thread(target=run_function, daemon=True).start()
@@ -64,17 +63,24 @@ class CameraObserver(Observer):
     FIRST_CROSSING_INDEX = 35
 
     def create_task_fields(self):
-        results = self.start_program(EXAMPLES / "camera/consumer.py", "--port", "0")
+        results = self.start_program(sys.executable, EXAMPLES / "camera/consumer.py", "0")
         port = int(results.readline().split()[-1])
         self.start_thread(self.read_results, results)
         fields = {"kind": "camera", "model": "detector", "uplink_mbps": 4, "on_origin_unreachable": "return"}
         return {**fields, "parameters": f"127.0.0.1:{port}"}
 
-    def start_stream(self, task_id):
-        clip = self.directory / "clip.mp4"
+    async def start_stream(self, city, fields, machine):
+        """Returns the id of its task."""
+        task_id = f"camera-{uuid.uuid4().hex[:8]}"
+        await city.submit_task(task_id, host=self.arguments.host, machine=machine, **fields)
+        clip = self.arguments.dir / "clip.mp4"
         if not clip.exists():
             subprocess.run([EXAMPLES / "camera/generate-clip", clip], check=True)
-        self.start_gateway("camera", task_id, clip)
+        with socket.create_server(("127.0.0.1", 0)) as probe:
+            port = probe.getsockname()[1]
+        self.start_gateway("--tcp", f"{task_id}=127.0.0.1:{port}")
+        self.start_program(sys.executable, EXAMPLES / "camera/sender.py", clip, "127.0.0.1", str(port))
+        return task_id
 
     def read_results(self, lines):
         last = None
@@ -82,7 +88,7 @@ class CameraObserver(Observer):
             if result["accepted"]:
                 if last:
                     self.check_result(last, result)
-                self.arrivals.append(Arrival(result["arrival_s"], result["frame_index"]))
+                self.arrivals.append(Arrival(time.monotonic(), result["frame_index"]))
                 last = result
 
     def check_result(self, last, result):
@@ -98,42 +104,37 @@ class CameraObserver(Observer):
 class ChatObserver(Observer):
     """Asks for one long reply after another. The model counts, so the text alone shows a lost or repeated token."""
 
-    HISTORY_BYTES = 100 << 10
     REPLY_TOKEN_COUNT = 450
     WORD_COUNT = 1000
-    WORD_BYTES = len(" 0000")
 
     replying = False
 
     def create_task_fields(self):
-        return {"kind": "chat", "model": "assistant", "uplink_mbps": 1}
+        """Only the fillers of a shed and a change use them. The gateway then changes its task back."""
+        return {"kind": "chat", "model": "assistant", "uplink_mbps": 1, "parameters": '{"authorization_sha256": "", "idle_timeout_s": 3600}'}
 
-    def start_stream(self, task_id):
-        port = int(self.start_gateway("chat", "--port", "0").readline().split()[-1])
-        self.start_thread(self.send_messages, f"http://127.0.0.1:{port}/{task_id}?max_tokens={self.REPLY_TOKEN_COUNT}")
+    async def start_stream(self, city, _fields, _machine):
+        counts = map(str, [self.arguments.history_token_count, self.REPLY_TOKEN_COUNT])
+        self.start_thread(self.read_chunks, self.start_program("node", EXAMPLES / "measure/stream_chats.cjs", self.start_gateway(), *counts))
+        await wait_for_stream(self)
+        return next(task["id"] for task in (await city.call_origin("GET", "/v1/tasks"))["tasks"] if task["ready"])
 
-    def send_messages(self, url):
-        history = "".join(f" {index % self.WORD_COUNT:04}" for index in range(self.HISTORY_BYTES // self.WORD_BYTES))
-        opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
-        prompt_token_counts = []
-        for message in itertools.chain([history], itertools.repeat("Go on.")):
-            with opener.open(url, message.encode()) as reply:
-                prompt_token_counts.append(int(reply.headers["Prompt-Token-Count"]))
-                self.read_reply(reply)
-            growths = {later - earlier for earlier, later in itertools.pairwise(prompt_token_counts)}
-            if len(growths) > 1 or min(growths, default=self.REPLY_TOKEN_COUNT) < self.REPLY_TOKEN_COUNT:
-                self.errors.append(f"equal turns did not grow the history equally: {prompt_token_counts}")
-
-    def read_reply(self, reply):
-        word_count, last_number = 0, None
-        while len(word := reply.read(self.WORD_BYTES)) == self.WORD_BYTES:
-            number, half = int(word), self.WORD_COUNT // 2
-            advance = 1 if last_number is None else (number - last_number + half) % self.WORD_COUNT - half
-            self.arrivals.append(Arrival(time.monotonic(), (self.arrivals[-1].index if self.arrivals else 0) + advance))
-            word_count, last_number = word_count + 1, number
-            self.replying = word_count < self.REPLY_TOKEN_COUNT
-        if word_count != self.REPLY_TOKEN_COUNT:
-            self.errors.append(f"a reply has {word_count} tokens instead of {self.REPLY_TOKEN_COUNT}")
+    def read_chunks(self, lines):
+        numbers, first_usage = [], None
+        for chunk in map(json.loads, lines):
+            for number in (int(word) for choice in chunk["choices"] for word in choice["delta"].get("content", "").split()):
+                half = self.WORD_COUNT // 2
+                advance = (number - numbers[-1] + half) % self.WORD_COUNT - half if numbers else 1
+                self.arrivals.append(Arrival(time.monotonic(), (self.arrivals[-1].index if self.arrivals else 0) + advance))
+                numbers.append(number)
+            self.replying = 0 < len(numbers) < self.REPLY_TOKEN_COUNT
+            if chunk["usage"]:
+                usage = chunk["usage"]["prompt_tokens"], chunk["usage"]["completion_tokens"]
+                first_usage = first_usage or usage
+                if len(numbers) != self.REPLY_TOKEN_COUNT or usage != (first_usage[0], self.REPLY_TOKEN_COUNT):
+                    self.errors.append(f"a reply has {len(numbers)} tokens and the usage {usage}, but the first had {first_usage}")
+                numbers = []
+        self.errors.append("the OpenAI client has exited")
 
     def is_streaming(self):
         return self.replying
@@ -166,12 +167,10 @@ async def collect_arrivals(observer):
 
 
 async def measure_steps(observers, arguments):
-    task_ids = [f"{arguments.example}-{uuid.uuid4().hex[:8]}" for _ in observers]
     task_fields = [observer.create_task_fields() for observer in observers]
-    city = LocalCity(arguments.dir, task_ids, task_fields[0])
-    for observer, task_id, fields, machine in zip(observers, task_ids, task_fields, arguments.machines):
-        await city.submit_task(task_id, host=arguments.host, machine=machine, **fields)
-        observer.start_stream(task_id)
+    city = LocalCity(arguments.dir, [], task_fields[0])
+    for observer, fields, machine in zip(observers, task_fields, arguments.machines):
+        city.task_ids.append(await observer.start_stream(city, fields, machine))
     moves_in_stream = []
     recorder = asyncio.create_task(city.record_executions(lambda: moves_in_stream.append(observers[0].is_streaming())))
     await asyncio.gather(*map(collect_arrivals, observers))
@@ -189,7 +188,7 @@ async def measure_steps(observers, arguments):
 
 async def run_measurement(arguments):
     with ExitStack() as cleanup:
-        observers = [OBSERVERS[arguments.example](arguments.dir, cleanup) for _ in arguments.machines]
+        observers = [OBSERVERS[arguments.example](arguments, cleanup) for _ in arguments.machines]
         city = await measure_steps(observers, arguments)
     for task_id in city.task_ids:
         await city.call_origin("DELETE", f"/v1/tasks/{task_id}")
@@ -200,6 +199,8 @@ parser = argparse.ArgumentParser(description=__doc__)
 parser.add_argument("example", choices=OBSERVERS)
 parser.add_argument("--dir", type=Path, required=True, help="the directory of cluster up, with the example's executor.json")
 parser.add_argument("--steps", nargs="+", choices=[*MOVES, *FAULTS], default=[*MOVES], help="default: all but the faults")
-parser.add_argument("--host", default=ORIGIN, help="where the tasks start. Only wan-cut supports a site other than the origin")
-parser.add_argument("--machines", type=int, nargs="+", default=[0], help="a task starts on each of these machines of --host")
+parser.add_argument("--history-token-count", type=int, default=200, help="of the chat")
+parser.add_argument("--edgebid", default=shlex.quote(str(EXAMPLES.parent / "bin/edgebid")), help="the command line that runs edgebid")
+parser.add_argument("--host", default=ORIGIN, help="where the cameras start. Only wan-cut supports a site other than the origin")
+parser.add_argument("--machines", type=int, nargs="+", default=[0], help="a camera starts on each of these machines of --host")
 asyncio.run(run_measurement(parser.parse_args()))

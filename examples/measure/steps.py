@@ -10,11 +10,11 @@ import os
 import signal
 import subprocess
 import time
+import urllib.error
+import urllib.request
 import uuid
+from collections import namedtuple
 from pathlib import Path
-
-from site_api import SiteApi, is_retryable
-from task_follower import watch_executions
 
 ORIGIN = "harbor"
 WAIT_TIMEOUT_S = 120
@@ -23,6 +23,10 @@ OUTAGE_S = 60
 # Several lease durations, so that a task that stops because an outage has ended counts too.
 RECOVERY_S = 10
 COMMON_TASK_FIELDS = {"accelerator_slots": 1, "memory_mib": 256, "latency_limit_ms": 1000, "duration_s": 3600}
+# A node answers a request within 2 s.
+REQUEST_TIMEOUT_S = 3
+
+Execution = namedtuple("Execution", ["fencing_token", "site"])
 
 
 async def wait_until(description, condition):
@@ -48,13 +52,20 @@ class LocalCity:
     def __init__(self, directory, task_ids, task_fields):
         self.directory = directory
         self.task_ids = task_ids
-        self.task_id = task_ids[0]
         self.task_fields = COMMON_TASK_FIELDS | task_fields
-        self.site = SiteApi(directory, ORIGIN)
-        self.nodes = [
-            node for node in json.loads((directory / "cluster.json").read_bytes())["nodes"] if node["site"] == ORIGIN
-        ]
+        self.manifest = json.loads((directory / "cluster.json").read_bytes())
+        self.nodes = [node for node in self.manifest["nodes"] if node["site"] == ORIGIN]
         self.executions = []
+
+    @property
+    def task_id(self):
+        return self.task_ids[0]
+
+    async def call_node(self, node, method, path, body=None, headers=None):
+        headers = {"Authorization": "Bearer " + self.manifest["token"], **(headers or {})}
+        request = urllib.request.Request(node["api_url"] + path, body and json.dumps(body).encode(), headers, method=method)
+        opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+        return await asyncio.to_thread(lambda: json.load(opener.open(request, timeout=REQUEST_TIMEOUT_S)))
 
     async def call_origin(self, method, path, body=None):
         """Tries each node of the origin, with one idempotency key, until one answers."""
@@ -62,12 +73,12 @@ class LocalCity:
         answers = []
 
         async def try_nodes():
-            for url in self.site.urls:
+            for node in self.nodes:
                 try:
-                    answers.append(await self.site.call_node(url, method, path, body, headers))
+                    answers.append(await self.call_node(node, method, path, body, headers))
                     return True
                 except OSError as error:
-                    if not is_retryable(error):
+                    if isinstance(error, urllib.error.HTTPError) and error.code < 500:
                         raise
 
         await wait_until(f"{ORIGIN} answers {method} {path}", try_nodes)
@@ -85,9 +96,12 @@ class LocalCity:
         await self.request_placement("POST", "/v1/tasks", {"id": task_id, "host": ORIGIN, **self.task_fields, **fields})
 
     async def record_executions(self, on_execution):
-        async for execution in watch_executions(self.site, self.task_id):
-            self.executions.append(execution)
-            on_execution()
+        while True:
+            task = await self.call_origin("GET", f"/v1/tasks/{self.task_id}")
+            if task["ready"] and (execution := Execution(task["fencing_token"], task["site"])) not in self.executions:
+                self.executions.append(execution)
+                on_execution()
+            await asyncio.sleep(POLL_INTERVAL_S)
 
     @contextlib.asynccontextmanager
     async def expect_move(self, *, to_origin):
@@ -109,17 +123,17 @@ class LocalCity:
         return (await self.call_origin("GET", f"/v1/tasks/{task_id}"))["machine"]
 
     async def stop_node(self, node, signal_number):
-        pid = (await self.site.call_node(node["api_url"], "GET", "/v1/node"))["pid"]
+        pid = (await self.call_node(node, "GET", "/v1/node"))["pid"]
         os.kill(pid, signal_number)
         await wait_until(f"process {pid} has exited", lambda: has_exited(pid))
 
     async def start_node(self, node):
-        with open(self.directory / "nodes" / f"{ORIGIN}.{node['machines'][0]}" / "node.log", "ab") as log:
+        with open(self.directory / "nodes" / f"{node['site']}.{node['machines'][0]}" / "node.log", "ab") as log:
             subprocess.Popen(node["command"], stdin=subprocess.DEVNULL, stdout=log, stderr=log, start_new_session=True)
 
         async def is_ready():
             with contextlib.suppress(OSError):
-                return (await self.site.call_node(node["api_url"], "GET", "/v1/node"))["ready"]
+                return (await self.call_node(node, "GET", "/v1/node"))["ready"]
 
         await wait_until(f"{node['api_url']} is ready", is_ready)
 
@@ -193,6 +207,20 @@ async def cut_off_origin(city):
     yield "WAN cut"
 
 
+async def kill_host(city):
+    await city.request_offload()
+    yield "offload"
+    task = await city.call_origin("GET", f"/v1/tasks/{city.task_id}")
+    node = next(node for node in city.manifest["nodes"] if node["site"] == task["site"] and task["machine"] in node["machines"])
+    known_count = len(city.executions)
+    await city.stop_node(node, signal.SIGKILL)
+    await wait_until(f"{city.task_id} has restarted", lambda: len(city.executions) > known_count)
+    yield "host kill"
+    await city.start_node(node)
+    await city.wait_for_return()
+    yield "return"
+
+
 async def kill_voters(city):
     """Kills two voters that run none of the tasks."""
     machines = {await city.get_machine(task_id) for task_id in city.task_ids}
@@ -215,4 +243,4 @@ MOVES = {
     "restart": restart_nodes,
     "change": change_task,
 }
-FAULTS = {"wan-cut": cut_off_origin, "quorum-loss": kill_voters}
+FAULTS = {"host-kill": kill_host, "wan-cut": cut_off_origin, "quorum-loss": kill_voters}

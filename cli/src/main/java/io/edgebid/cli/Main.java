@@ -11,6 +11,7 @@ import io.edgebid.cli.lab.ScenarioCommand;
 import io.edgebid.cli.lab.SimulateCommand;
 import io.edgebid.cli.operations.CityCommand;
 import io.edgebid.cli.operations.DashboardCommand;
+import io.edgebid.cli.operations.GatewayCommand;
 import io.edgebid.cli.operations.NodeCommand;
 import io.edgebid.cli.operations.TuneCommand;
 import io.edgebid.cli.output.ErrorReporter;
@@ -51,6 +52,7 @@ public final class Main {
             CityCommand.class,
             NodeCommand.class,
             TuneCommand.class,
+            GatewayCommand.class,
             ClusterCommand.class,
             BenchCommand.class,
             SimulateCommand.class,

@@ -146,7 +146,8 @@ class CounterExampleTest {
     }
 
     private static ProcessExecutorConfig.Model createModel(String... command) {
-        return new ProcessExecutorConfig.Model(List.of(command), null, null, null, null, null, null, null, null);
+        return new ProcessExecutorConfig.Model(
+                List.of(command), null, null, null, null, null, null, null, null, null, null);
     }
 
     private PlacementAnswer submitTask(String id, String model) {

@@ -22,7 +22,7 @@ import picocli.CommandLine;
 class HelpTest {
     /** These run until they are stopped, or print a script or a help text. */
     private static final Set<String> COMMANDS_WITHOUT_RESULT =
-            Set.of("edgebid node", "edgebid dashboard", "edgebid completion", "edgebid help");
+            Set.of("edgebid node", "edgebid gateway", "edgebid dashboard", "edgebid completion", "edgebid help");
 
     private static final Pattern WORD_PATTERN = Pattern.compile("'([^']*)'|\\S+");
 

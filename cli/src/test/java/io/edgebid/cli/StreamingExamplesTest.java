@@ -11,6 +11,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.Collectors;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
@@ -22,7 +23,7 @@ import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 
 /**
- * Moves the tasks of examples/camera and examples/chat on real nodes, with the real ffmpeg and llama-server.
+ * Moves the tasks of examples/camera and examples/chat on real nodes, through a gateway, with the real ffmpeg, llama-server and OpenAI SDK.
  * examples/measure/measure.py applies the moves, and fails if one corrupts a vehicle count or a chat's history.
  */
 @EnabledOnOs(OS.LINUX)
@@ -30,6 +31,8 @@ import org.junit.jupiter.api.io.TempDir;
 class StreamingExamplesTest {
     private static final Path EXAMPLES = Path.of("../examples").toAbsolutePath();
     private static final Path LLAMA_PROGRAMS = Path.of("target/llama/bin").toAbsolutePath();
+    private static final Path NODE_MODULES =
+            Path.of("target/openapi-tools/node_modules").toAbsolutePath();
     private static final Duration TIMEOUT = Duration.ofMinutes(10);
 
     @TempDir(cleanup = CleanupMode.ON_SUCCESS)
@@ -75,13 +78,16 @@ class StreamingExamplesTest {
         Prerequisites.requireCondition(
                 Files.isExecutable(LLAMA_PROGRAMS.resolve("llama-server")),
                 "llama.cpp and gguf in cli/target/llama, where .ci/run installs them");
+        Prerequisites.requireCondition(
+                Files.exists(NODE_MODULES.resolve("openai")),
+                "the package openai, which .ci/install-openapi-tools installs");
         searchPath = LLAMA_PROGRAMS + File.pathSeparator + searchPath;
         runProgram(new ProcessBuilder(
                 LLAMA_PROGRAMS + "/python3", "examples/chat/write_model.py", "examples/chat/model.gguf"));
 
-        List<JsonNode> phases = measureSteps("chat", "offload", "machine-drain", "restart");
+        List<JsonNode> phases = measureSteps("chat", "offload", "machine-drain", "restart", "host-kill");
 
-        assertThat(phases).hasSize(4).allSatisfy(phase -> {
+        assertThat(phases).hasSize(7).allSatisfy(phase -> {
             assertThat(phase.required("move_count").asInt()).isPositive();
             assertThat(phase.required("lost_count").asInt()).isZero();
             assertThat(phase.required("repeated_count").asInt()).isZero();
@@ -95,8 +101,12 @@ class StreamingExamplesTest {
         runProgram(new CommandProcesses(directory)
                 .createBuilder("cluster up --city examples/common/city.json --dir city --process-executor examples/"
                         + example + "/executor.json"));
-        ProcessBuilder measurement =
-                new ProcessBuilder("python3", "examples/measure/measure.py", example, "--dir", "city", "--steps");
+        String edgebid = new CommandProcesses(directory)
+                .createBuilder("gateway").command().stream()
+                        .takeWhile(word -> !word.equals("gateway"))
+                        .collect(Collectors.joining("' '", "'", "'"));
+        ProcessBuilder measurement = new ProcessBuilder(
+                "python3", "examples/measure/measure.py", example, "--dir", "city", "--edgebid", edgebid, "--steps");
         measurement.command().addAll(List.of(steps));
         return new ObjectMapper()
                 .readerFor(JsonNode.class)
@@ -109,6 +119,7 @@ class StreamingExamplesTest {
         Path outputFile = directory.resolve("stdout.log");
         Path errorFile = directory.resolve("stderr.log");
         builder.environment().put("PATH", searchPath);
+        builder.environment().put("NODE_PATH", NODE_MODULES.toString());
         Process process = builder.directory(directory.toFile())
                 .redirectErrorStream(false)
                 .redirectOutput(outputFile.toFile())

@@ -89,7 +89,7 @@ public final class SiteOptions {
         return sites;
     }
 
-    private static SiteAccess readSite(ClientConfig config, ClientConfig.Site entry) throws IOException {
+    public static SiteAccess readSite(ClientConfig config, ClientConfig.Site entry) throws IOException {
         return SiteAccess.withAuthorityFile(
                 entry.id(),
                 entry.apiUrls(),

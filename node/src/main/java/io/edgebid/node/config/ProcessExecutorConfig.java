@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.databind.annotation.JsonDeserialize;
 import io.edgebid.api.ApiLimits;
+import io.edgebid.api.HttpCalls;
 import io.edgebid.api.json.NonNullDeserializer;
 import java.net.URI;
 import java.nio.file.Path;
@@ -124,6 +125,7 @@ public record ProcessExecutorConfig(
      * @param heartbeatTimeoutS how long a working process may go without a report
      * @param secretDirectory holds a file for each secret that this model's tasks may refer to
      * @param server set if the command is a model server, and not one task
+     * @param adapter speaks the protocol of a model server for a command that does not
      */
     public record Model(
             List<String> command,
@@ -141,7 +143,10 @@ public record ProcessExecutorConfig(
             @Nullable String secretDirectory,
 
             @JsonDeserialize(using = NonNullDeserializer.class) @Nullable
-            Server server) {
+            Server server,
+
+            @Nullable Adapter adapter,
+            @Nullable HttpCalls httpCalls) {
         private static final double DEFAULT_STARTUP_TIMEOUT_S = 600;
 
         public Model {
@@ -160,6 +165,17 @@ public record ProcessExecutorConfig(
             }
             checkSeconds("startup_timeout_s", startupTimeoutS);
             checkSeconds("heartbeat_timeout_s", heartbeatTimeoutS);
+            if (adapter != null && (server == null || readiness != null)) {
+                throw new IllegalArgumentException("a model with an adapter must have server, and no readiness");
+            }
+            if ((adapter == Adapter.HTTP) != (httpCalls != null)) {
+                throw new IllegalArgumentException("http_calls must be set if and only if adapter is http");
+            }
+        }
+
+        /** Returns the command that the node starts, with its placeholders. */
+        public List<String> createLaunchCommand() {
+            return adapter == null ? command : AdapterCommands.wrapCommand(adapter, httpCalls, command);
         }
 
         public Map<String, String> getEnvironment() {
@@ -171,6 +187,9 @@ public record ProcessExecutorConfig(
         }
 
         public boolean isReadyOn(Readiness event) {
+            if (adapter != null) {
+                return event == Readiness.REPORT;
+            }
             return readiness == null ? event != Readiness.START : event == readiness;
         }
 
@@ -195,7 +214,9 @@ public record ProcessExecutorConfig(
                             heartbeatTimeoutS,
                             probe,
                             resolve.apply(secretDirectory),
-                            server);
+                            server,
+                            adapter,
+                            httpCalls);
         }
     }
 
@@ -214,6 +235,12 @@ public record ProcessExecutorConfig(
             ApiLimits.checkRange("weights_mib", weightsMib, 0, ApiLimits.MAX_RESOURCE_AMOUNT);
             checkSeconds("load_time_s", loadTimeS);
         }
+    }
+
+    /** The built-in adapters (docs/adapters.md). */
+    public enum Adapter {
+        OPENAI,
+        HTTP
     }
 
     /** What makes a process ready. */

@@ -237,7 +237,7 @@ public final class CommandProcess {
         }
         environment.put(ControlSocket.VARIABLE, ControlSocket.PATH.toString());
         return new TaskDriver.TaskConfig(
-                model.command().stream().map(values::expandText).toList(), environment, memoryMib);
+                model.createLaunchCommand().stream().map(values::expandText).toList(), environment, memoryMib);
     }
 
     private GracefulStop.@Nullable Result runUntilStopped(

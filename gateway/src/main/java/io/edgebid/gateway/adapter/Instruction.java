@@ -1,0 +1,15 @@
+package io.edgebid.gateway.adapter;
+
+import org.jspecify.annotations.Nullable;
+
+/** An instruction of the node (docs/model-servers.md). Only {@code prepare} and {@code start} have the optional fields. */
+record Instruction(
+        String op,
+        String id,
+        @Nullable String task,
+        @Nullable String origin,
+        @Nullable String parameters,
+        @Nullable Long fencingToken,
+        @Nullable String host,
+        @Nullable Integer port,
+        @Nullable String checkpoint) {}

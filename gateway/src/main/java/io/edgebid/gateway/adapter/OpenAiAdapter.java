@@ -1,0 +1,173 @@
+package io.edgebid.gateway.adapter;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
+
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import io.edgebid.api.json.InvalidInputException;
+import io.edgebid.api.json.Json;
+import io.edgebid.gateway.protocol.AdapterConnections;
+import io.edgebid.gateway.protocol.AdapterEndpoint;
+import io.edgebid.gateway.protocol.Http2Pipelines;
+import io.edgebid.gateway.protocol.ReplyAttempt;
+import io.edgebid.gateway.protocol.ReplyRequest;
+import io.edgebid.gateway.protocol.SessionParameters;
+import io.edgebid.gateway.protocol.Sockets;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.EventLoop;
+import io.netty.handler.codec.http2.Http2StreamFrameToHttpObjectCodec;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.ByteBuffer;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs conversations on an OpenAI-compatible server. It listens at each task's port, and a connection to any of them can
+ * carry the replies of all its tasks. So a move seldom waits for a handshake.
+ */
+final class OpenAiAdapter implements Adapter {
+    private static final int WARM_UP_REQUEST_COUNT = 3;
+
+    private final EventLoop loop = Sockets.createLoops(1).next();
+    private final AdapterCertificate certificate = AdapterCertificate.generateCertificate();
+    private final Map<String, ChatSession> sessionsById = new HashMap<>();
+    private final Map<String, Channel> listenersById = new HashMap<>();
+    private final ChatServer server;
+    private final NodeReports reports;
+    private volatile @Nullable ServerProfile profile;
+
+    OpenAiAdapter(int serverPort, NodeReports reports) {
+        this.server = new ChatServer(loop, serverPort);
+        this.reports = reports;
+    }
+
+    @Override
+    public void waitUntilLoaded() throws InterruptedException {
+        ServerProfile probed = ServerProfile.probeServer(server, reports.log());
+        if (!probed.continuesReplies()) {
+            reports.log().accept("the server cannot continue a reply, so each is sent only once it is complete");
+        }
+        warmUp(probed);
+        profile = probed;
+        var _ = loop.scheduleWithFixedDelay(
+                () -> sessionsById.values().forEach(ChatSession::checkProgress), 1, 1, TimeUnit.SECONDS);
+    }
+
+    @Override
+    public void handleInstruction(Instruction instruction) {
+        loop.execute(() -> {
+            try {
+                executeInstruction(instruction);
+            } catch (InvalidInputException e) {
+                reports.sendReport(
+                        "failed", instruction.id(), "only a gateway can create this model's tasks: " + e.getMessage());
+            }
+        });
+    }
+
+    private void executeInstruction(Instruction instruction) {
+        String id = instruction.id();
+        switch (instruction.op()) {
+            case "prepare" -> openSession(instruction).prefillHistory(requireNonNullElse(instruction.checkpoint(), ""));
+            case "start" -> {
+                openSession(instruction).startServing();
+                bindListener(id, requireNonNull(instruction.host()), requireNonNull(instruction.port()));
+            }
+            case "checkpoint" -> {
+                if (sessionsById.containsKey(id)) {
+                    sessionsById.get(id).reportCheckpoint();
+                }
+            }
+            // No last checkpoint: the move would wait for it, and the gateway sends the conversation anyway.
+            case "stop" -> {
+                if (sessionsById.containsKey(id)) {
+                    sessionsById.remove(id).stopServing();
+                }
+                if (listenersById.containsKey(id)) {
+                    var _ = listenersById.remove(id).close();
+                }
+                reports.sendReport("stopped", id);
+            }
+            default -> {}
+        }
+    }
+
+    private ChatSession openSession(Instruction instruction) {
+        return sessionsById.computeIfAbsent(
+                instruction.id(),
+                id -> new ChatSession(
+                        id,
+                        Json.parse(
+                                requireNonNullElse(instruction.parameters(), "").getBytes(UTF_8),
+                                SessionParameters.class,
+                                "parameters",
+                                Json.UnknownKeys.IGNORE),
+                        server,
+                        requireNonNull(profile),
+                        reports));
+    }
+
+    private void initializeConnection(Channel channel, Map<String, ChatSession> sessions) {
+        Http2Pipelines.addHandlers(
+                channel,
+                certificate.tls(),
+                Sockets.createInitializer(stream -> stream.pipeline()
+                        .addLast(
+                                new Http2StreamFrameToHttpObjectCodec(/* isServer= */ true),
+                                new ReplyRequestHandler(sessions))));
+    }
+
+    /** A JVM's first handshake and reply take 300 ms, which would add to the pause of the first move here. */
+    private void warmUp(ServerProfile probed) {
+        String key = UUID.randomUUID().toString();
+        ChatSession session = new ChatSession(
+                "0",
+                new SessionParameters(SessionParameters.computeDigest(key), 1),
+                server,
+                probed,
+                new NodeReports(_ -> {}, _ -> {}));
+        loop.execute(session::startServing);
+        Channel listener = Sockets.bindListener(
+                        loop,
+                        new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 0),
+                        channel -> initializeConnection(channel, Map.of("0", session)))
+                .syncUninterruptibly()
+                .channel();
+        AdapterEndpoint endpoint = new AdapterEndpoint(
+                "127.0.0.1", ((InetSocketAddress) listener.localAddress()).getPort(), "/0", certificate.fingerprint());
+        for (int count = 0; count < WARM_UP_REQUEST_COUNT; count++) {
+            CompletableFuture<Integer> status = new CompletableFuture<>();
+            loop.execute(() -> new ReplyAttempt(0, _ -> {}, status::complete)
+                    .sendRequest(
+                            new AdapterConnections(loop),
+                            endpoint,
+                            key,
+                            new ReplyRequest(key, JsonNodeFactory.instance.objectNode(), 0),
+                            ByteBuffer.wrap(Json.toBytes(ServerProfile.createProbeRequest()))));
+            var _ = status.join();
+        }
+        var _ = listener.close();
+    }
+
+    private void bindListener(String id, String host, int port) {
+        ChannelFuture binding = Sockets.bindListener(
+                loop, new InetSocketAddress(host, port), channel -> initializeConnection(channel, sessionsById));
+        listenersById.put(id, binding.channel());
+        binding.addListener(_ -> {
+            if (binding.isSuccess()) {
+                AdapterEndpoint endpoint = new AdapterEndpoint(
+                        host.contains(":") ? "[" + host + "]" : host, port, "/" + id, certificate.fingerprint());
+                reports.sendReport("ready", id, endpoint.formatEndpoint());
+            } else {
+                reports.sendReport("failed", id, "cannot listen at port " + port + ": " + binding.cause());
+            }
+        });
+    }
+}

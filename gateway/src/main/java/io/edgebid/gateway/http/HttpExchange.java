@@ -1,0 +1,173 @@
+package io.edgebid.gateway.http;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.edgebid.api.json.Json;
+import io.edgebid.gateway.chat.ClientResponse;
+import io.edgebid.gateway.protocol.ApiError;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.EventLoop;
+import io.netty.handler.codec.http.DefaultFullHttpResponse;
+import io.netty.handler.codec.http.DefaultHttpContent;
+import io.netty.handler.codec.http.DefaultHttpResponse;
+import io.netty.handler.codec.http.DefaultLastHttpContent;
+import io.netty.handler.codec.http.FullHttpResponse;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpHeaderValues;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpResponse;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpUtil;
+import io.netty.handler.codec.http.HttpVersion;
+
+/** One request's response and its share of the memory budget. Confined to the connection's event loop. */
+final class HttpExchange implements ClientResponse {
+    private final ChannelHandlerContext context;
+    private final MemoryBudget.Reservation reservation;
+    private final boolean chunked;
+    private final Runnable onEnded;
+    private long requestBytes;
+    private boolean keepsAlive;
+    private boolean streaming;
+    private boolean ended;
+    private Runnable onWritable = () -> {};
+    private Runnable onDisconnected = () -> {};
+
+    HttpExchange(ChannelHandlerContext context, HttpRequest request, MemoryBudget budget, Runnable onEnded) {
+        this.context = context;
+        this.reservation = budget.new Reservation();
+        this.chunked = request.protocolVersion().equals(HttpVersion.HTTP_1_1);
+        this.keepsAlive = chunked && HttpUtil.isKeepAlive(request);
+        this.onEnded = onEnded;
+    }
+
+    Channel getChannel() {
+        return context.channel();
+    }
+
+    @Override
+    public boolean hasEnded() {
+        return ended;
+    }
+
+    void disableKeepAlive() {
+        keepsAlive = false;
+    }
+
+    boolean reserveRequestMemory(long sizeBytes) {
+        requestBytes = sizeBytes;
+        return reserveMemory(0);
+    }
+
+    void handleWritable() {
+        if (!ended) {
+            onWritable.run();
+        }
+    }
+
+    void handleDisconnection() {
+        if (!ended) {
+            ended = true;
+            onDisconnected.run();
+            onEnded.run();
+        }
+        reservation.releaseMemory();
+    }
+
+    @Override
+    public EventLoop getLoop() {
+        return context.channel().eventLoop();
+    }
+
+    @Override
+    public ByteBufAllocator getAllocator() {
+        return context.alloc();
+    }
+
+    @Override
+    public boolean isWritable() {
+        return context.channel().isWritable();
+    }
+
+    @Override
+    public boolean reserveMemory(long sizeBytes) {
+        return reservation.growTo(requestBytes + sizeBytes);
+    }
+
+    @Override
+    public void setCallbacks(Runnable newOnWritable, Runnable newOnDisconnected) {
+        onWritable = newOnWritable;
+        onDisconnected = newOnDisconnected;
+    }
+
+    @Override
+    public void sendEvents(ByteBuf events, boolean last) {
+        if (!streaming) {
+            streaming = true;
+            HttpResponse response = new DefaultHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.OK);
+            response.headers()
+                    .set(HttpHeaderNames.CONTENT_TYPE, HttpHeaderValues.TEXT_EVENT_STREAM)
+                    .set(HttpHeaderNames.CACHE_CONTROL, HttpHeaderValues.NO_CACHE)
+                    // Keeps nginx from buffering the stream.
+                    .set("x-accel-buffering", "no");
+            HttpUtil.setTransferEncodingChunked(response, chunked);
+            HttpUtil.setKeepAlive(response, keepsAlive);
+            var _ = context.write(response);
+        }
+        if (last) {
+            endResponse(context.writeAndFlush(new DefaultLastHttpContent(events)));
+        } else {
+            var _ = context.writeAndFlush(new DefaultHttpContent(events), context.voidPromise());
+        }
+    }
+
+    @Override
+    public void sendJson(Object body) {
+        sendBody(HttpResponseStatus.OK, Json.toBytes(body));
+    }
+
+    @Override
+    public void sendError(ApiError error) {
+        if (streaming) {
+            sendEvents(
+                    Unpooled.copiedBuffer("data: ".getBytes(UTF_8), error.formatBody(), "\n\n".getBytes(UTF_8)), true);
+        } else {
+            sendBody(HttpResponseStatus.valueOf(error.status()), error.formatBody());
+        }
+    }
+
+    private void sendBody(HttpResponseStatus status, byte[] body) {
+        if (ended) {
+            return;
+        }
+        FullHttpResponse response =
+                new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, status, Unpooled.wrappedBuffer(body));
+        response.headers()
+                .set(HttpHeaderNames.CONTENT_TYPE, HttpHeaderValues.APPLICATION_JSON)
+                .setInt(HttpHeaderNames.CONTENT_LENGTH, body.length);
+        if (status.equals(HttpResponseStatus.SERVICE_UNAVAILABLE)) {
+            response.headers().setInt(HttpHeaderNames.RETRY_AFTER, 1);
+        } else if (status.equals(HttpResponseStatus.UNAUTHORIZED)) {
+            response.headers().set(HttpHeaderNames.WWW_AUTHENTICATE, "Bearer");
+        }
+        HttpUtil.setKeepAlive(response, keepsAlive);
+        endResponse(context.writeAndFlush(response));
+    }
+
+    /** The memory stays reserved until the client has read the response, or the connection's timeout has closed it. */
+    private void endResponse(ChannelFuture written) {
+        ended = true;
+        onEnded.run();
+        written.addListener(_ -> {
+            reservation.releaseMemory();
+            if (!keepsAlive) {
+                var _ = context.close();
+            }
+        });
+    }
+}

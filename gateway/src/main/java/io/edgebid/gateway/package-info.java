@@ -1,0 +1,2 @@
+/** Assembles and starts a gateway. */
+package io.edgebid.gateway;
