@@ -7,6 +7,9 @@ import java.util.regex.Pattern;
  * through it (journal/task-ids-in-paths.md). A task that an earlier release stored can have any id.
  */
 public final class TaskIds {
+    /** A token with the role {@code gateway} can change only the tasks whose ids start with this. */
+    public static final String GATEWAY_PREFIX = "gateway-";
+
     private static final Pattern UNSAFE_TEXT =
             Pattern.compile("[/\\\\?#\\p{Cntrl}]|%\\p{XDigit}{2}| \\z|\\A\\.\\.?\\z");
 

@@ -23,6 +23,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
 
@@ -225,8 +226,9 @@ public record CityDirectory(Path root) {
         new NodeFiles(directory, directory)
                 .writeNode(member.getId(), member.machine().address(), state.getCredential(member), options);
         List<TokenFile.Entry> tokens = state.getTokens(member.site().id()).listAccepted().stream()
-                .flatMap(accepted ->
-                        Stream.of(Role.values()).map(role -> TokenFile.Entry.of(role, accepted.getToken(role))))
+                .flatMap(accepted -> Stream.of(Role.values())
+                        .flatMap(role ->
+                                accepted.findToken(role).map(token -> TokenFile.Entry.of(role, token)).stream()))
                 .toList();
         TokenFile.of(tokens).write(directory.resolve(NodeFiles.TOKEN_FILE_NAME));
         SecretFiles.writePublic(directory.resolve(NodeFiles.AUTHORITY_FILE_NAME), authorities);
@@ -249,9 +251,12 @@ public record CityDirectory(Path root) {
         SecretFiles.writePublic(directory.resolve(NodeFiles.AUTHORITY_FILE_NAME), state.formatAuthorities());
         List<ClientConfig.Site> sites = new ArrayList<>();
         for (Inventory.SiteEntry site : state.inventory().sites()) {
+            Optional<String> token = state.getTokens(site.id()).active().findToken(role);
+            if (token.isEmpty()) {
+                continue;
+            }
             Path tokenFile = tokenDirectory.resolve(site.id());
-            SecretFiles.writeSecret(
-                    tokenFile, state.getTokens(site.id()).active().getToken(role) + "\n");
+            SecretFiles.writeSecret(tokenFile, token.get() + "\n");
             sites.add(new ClientConfig.Site(
                     site.id(),
                     site.district(),

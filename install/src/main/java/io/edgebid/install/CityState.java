@@ -17,6 +17,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
@@ -42,14 +43,24 @@ public record CityState(
         @Nullable Map<String, Integer> directoryRevisions) {
     static final int VERSION = 1;
 
-    /** One token for each role. */
-    public record SiteTokens(String operator, String readOnly) {
+    /**
+     * One token for each role.
+     *
+     * @param gateway null in tokens from before release 0.6.0, whose nodes would reject that role in their files
+     */
+    public record SiteTokens(
+            String operator, String readOnly, @Nullable String gateway) {
         static SiteTokens generate() {
-            return new SiteTokens(TokenFile.generateToken(), TokenFile.generateToken());
+            return new SiteTokens(TokenFile.generateToken(), TokenFile.generateToken(), TokenFile.generateToken());
         }
 
-        public String getToken(Role role) {
-            return role == Role.OPERATOR ? operator : readOnly;
+        Optional<String> findToken(Role role) {
+            return Optional.ofNullable(
+                    switch (role) {
+                        case READ_ONLY -> readOnly;
+                        case GATEWAY -> gateway;
+                        case OPERATOR -> operator;
+                    });
         }
 
         @Override

@@ -49,6 +49,7 @@ class CityDirectoryTest {
 
         assertPrivateTo(state.authority().active().privateKey(), "secrets.json");
         assertPrivateTo(token, "secrets.json", "clients/operator/tokens/b");
+        assertPrivateTo(state.getTokens("b").active().gateway(), "secrets.json", "clients/gateway/tokens/b");
         assertPrivateTo(TokenFile.computeDigest(token), "machines/b.0/tokens.json");
         for (Inventory.Member member : state.inventory().listMembers()) {
             assertPrivateTo(
@@ -56,6 +57,20 @@ class CityDirectoryTest {
                     "secrets.json",
                     "machines/" + member.getName() + "/private-key.pem");
         }
+    }
+
+    @Test
+    void tokensOfAnEarlierReleaseGetTheGatewayRoleOnlyFromARotation() throws IOException {
+        Path secrets = city.root().resolve("secrets.json");
+        Files.writeString(secrets, Files.readString(secrets).replaceAll(",\\s*\"gateway\" ?: ?\"\\w+\"", ""));
+        applyInventory(TEXT);
+        Path tokenFile = city.root().resolve("machines/b.0/tokens.json");
+        assertThat(tokenFile).content().doesNotContain("gateway");
+
+        CityState state = city.readState();
+        var _ = city.replaceState(state, state.rotateTokens(Stage.PREPARE, "b"::equals));
+
+        assertThat(tokenFile).content().contains("gateway");
     }
 
     @Test

@@ -1,5 +1,6 @@
 package io.edgebid.gateway.chat;
 
+import io.edgebid.api.TaskIds;
 import io.edgebid.gateway.routing.TaskDirectory;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -21,7 +22,7 @@ final class ConversationTasks {
      */
     record Task(String model, String conversation, int index) {
         String getId() {
-            return "gateway-" + conversation + "-" + index;
+            return TaskIds.GATEWAY_PREFIX + conversation + "-" + index;
         }
     }
 

@@ -23,6 +23,8 @@ public record TokenFile(int version, List<Entry> tokens) {
     /** What a token permits. Each role includes the ones before it. */
     public enum Role {
         READ_ONLY,
+        /** May also put and cancel the tasks of a gateway. */
+        GATEWAY,
         OPERATOR
     }
 

@@ -2,6 +2,7 @@ package io.edgebid.node.http;
 
 import io.edgebid.api.Problem;
 import io.edgebid.api.ProblemType;
+import io.edgebid.api.TaskIds;
 import io.edgebid.node.config.TokenFile.Role;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
@@ -63,12 +64,24 @@ final class IncomingRequest {
             Problem problem = ProblemType.METHOD_NOT_ALLOWED.createProblem("expected " + methods + ", got " + method);
             rejection = responder ->
                     responder.withHeader(HttpHeaderNames.ALLOW, methods).sendProblem(problem);
-        } else if (route.requiredRole() == Role.OPERATOR && role != Role.OPERATOR) {
+        } else if (!isPermitted(role, route.requiredRole(), encodedId)) {
             reject(ProblemType.FORBIDDEN.createProblem(
-                    "the token is read-only, and this request needs an operator token"));
+                    role == Role.GATEWAY
+                            ? "a gateway's token can only read, and put or cancel tasks whose id starts with "
+                                    + TaskIds.GATEWAY_PREFIX
+                            : "the token is read-only, and this request needs an operator token"));
         } else {
             checkBodySize(contentLength);
         }
+    }
+
+    private static boolean isPermitted(@Nullable Role role, @Nullable Role requiredRole, String encodedId) {
+        return role == Role.OPERATOR
+                || requiredRole == null
+                || requiredRole == Role.READ_ONLY
+                || (role == Role.GATEWAY
+                        && requiredRole == Role.GATEWAY
+                        && encodedId.startsWith(TaskIds.GATEWAY_PREFIX));
     }
 
     /** A rejected request is answered without waiting for the rest of its body. */

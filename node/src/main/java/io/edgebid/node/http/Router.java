@@ -40,9 +40,10 @@ public final class Router {
         this.service = service;
     }
 
-    /** Adds a route that any token may call if {@code method} is GET, and otherwise only an operator's. */
+    /** Adds a route that any token may call if {@code method} is GET. Of the others, a gateway needs only a task's own. */
     public void addRoute(HttpMethod method, String template, BiConsumer<ApiRequest, Responder> handler) {
-        Role role = method.equals(HttpMethod.GET) ? Role.READ_ONLY : Role.OPERATOR;
+        Role writerRole = template.equals("/v1/tasks/{id}") ? Role.GATEWAY : Role.OPERATOR;
+        Role role = method.equals(HttpMethod.GET) ? Role.READ_ONLY : writerRole;
         addRoute(method, template, new Route(role, MAX_BODY_BYTES, handler));
     }
 

@@ -26,8 +26,10 @@ class ApiAccessTest {
     @AutoClose
     private final TestServer service = new TestServer(ApiServer.Limits.DEFAULT);
 
-    private final ApiServer server =
-            new ApiServer(TokenFile.of(List.of(OPERATOR, READER)), service, ApiServer.Limits.DEFAULT);
+    private final ApiServer server = new ApiServer(
+            TokenFile.of(List.of(OPERATOR, READER, Entry.of(Role.GATEWAY, "gateway"))),
+            service,
+            ApiServer.Limits.DEFAULT);
 
     @Test
     void refusesReadOnlyTokenOnEveryWrite() {
@@ -38,6 +40,18 @@ class ApiAccessTest {
                         .startsWith("HTTP/1.1 403")
                         .contains("urn:edgebid:problem:forbidden"));
         assertThat(service.requests).isEmpty();
+    }
+
+    @Test
+    void gatewayTokenChangesOnlyItsOwnTasks() {
+        assertThat(server.getRouter().listRoutes())
+                .filteredOn(route -> !route.startsWith("GET"))
+                .filteredOn(route -> !isForbidden(route.replace("{id}", "gateway-1"), "gateway"))
+                .containsExactlyInAnyOrder("PUT /v1/tasks/{id}", "DELETE /v1/tasks/{id}", "POST /v1/dry-run");
+        assertThat(isForbidden("PUT /v1/tasks/camera", "gateway")).isTrue();
+        assertThat(isForbidden("DELETE /v1/tasks/camera", "gateway")).isTrue();
+        assertThat(isForbidden("DELETE /v1/tasks/gateway-1", "reader")).isTrue();
+        assertThat(isForbidden("GET /v1/tasks/camera", "gateway")).isFalse();
     }
 
     @Test
@@ -139,6 +153,11 @@ class ApiAccessTest {
 
         assertThat(slowChannels).filteredOn(channel -> !channel.isOpen()).containsExactly(slowChannels.getFirst());
         assertThat(List.of(idle, authenticated)).allMatch(EmbeddedChannel::isOpen);
+    }
+
+    private boolean isForbidden(String route, String token) {
+        return sendText(new EmbeddedChannel(server), formatRequest(route, token))
+                .startsWith("HTTP/1.1 403");
     }
 
     private static String formatRequest(String methodAndPath, String token) {
