@@ -193,10 +193,10 @@ final class RequestHandler {
             String taskId,
             long firstSentNanos,
             Consumer<OpenRequest> operation) {
-        OpenRequest open = executeOnce(caller, request, operation);
-        if (requests.isOpen(open)) {
-            components.origin.repeatRequest(taskId, open, firstSentNanos);
+        if (requests.isOpen(request.getIdempotencyKey())) {
+            components.origin.repeatRequest(taskId, request.getIdempotencyKey(), firstSentNanos);
         }
+        executeOnce(caller, request, operation);
     }
 
     private void submit(ClientRequest request, OpenRequest open, long firstSentNanos) {

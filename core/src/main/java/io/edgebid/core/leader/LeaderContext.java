@@ -154,8 +154,8 @@ public final class LeaderContext {
 
     public void write(LedgerRecord.Builder builder) {
         LedgerRecord record = builder.build();
+        output.addRecord(ledger.omitUnchangedParts(record));
         ledger.apply(record, nowNanos);
-        output.addRecord(record);
     }
 
     public Reservation writeReservation(Reservation.Builder builder) {

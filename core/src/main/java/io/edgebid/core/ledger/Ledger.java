@@ -1,5 +1,7 @@
 package io.edgebid.core.ledger;
 
+import static java.util.Objects.requireNonNull;
+
 import io.edgebid.core.model.Formats;
 import io.edgebid.core.model.GroupEpochs;
 import io.edgebid.core.model.Resources;
@@ -18,8 +20,11 @@ import io.edgebid.core.proto.ProcessNodes;
 import io.edgebid.core.proto.RelayedResult;
 import io.edgebid.core.proto.RequestClass;
 import io.edgebid.core.proto.Reservation;
+import io.edgebid.core.proto.ReservationChange;
 import io.edgebid.core.proto.ReservationState;
 import io.edgebid.core.proto.RowBlockHeader;
+import io.edgebid.core.proto.TaskChange;
+import io.edgebid.core.proto.TaskRecord;
 import io.edgebid.core.proto.WorkerRecord;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -152,7 +157,7 @@ public final class Ledger {
 
     /** Applies a record of unknown age: a hold counts as overdue, and a cutover timeout or a retention period starts again. */
     public void applyRecovered(LedgerRecord record, long nowNanos) {
-        apply(record, record.hasPutReservation() ? Timing.NEVER : nowNanos);
+        apply(record, record.hasPutReservation() || record.hasChangeReservation() ? Timing.NEVER : nowNanos);
     }
 
     public void apply(LedgerRecord record, long timeNanos) {
@@ -168,6 +173,19 @@ public final class Ledger {
                         record.getPutTombstone().getOrigin(),
                         record.getPutTombstone().getAttemptId());
             case PUT_TASK -> tasks.put(record.getPutTask(), timeNanos);
+            case CHANGE_TASK -> {
+                TaskChange change = record.getChangeTask();
+                TaskRecord stored =
+                        requireNonNull(tasks.findLive(change.getTaskId()), "the changed task does not exist");
+                tasks.put(RowChanges.applyChange(change, stored), timeNanos);
+            }
+            case CHANGE_RESERVATION -> {
+                ReservationChange change = record.getChangeReservation();
+                Reservation stored = requireNonNull(
+                        reservations.findByHoldId(change.getRow().getHoldId()),
+                        "the changed reservation does not exist");
+                reservations.put(RowChanges.applyChange(change, stored), timeNanos);
+            }
             case REMOVE_OLDEST_RELEASED_TASK -> tasks.removeOldestReleased();
             case REMOVE_TASK_ID -> tasks.remove(record.getRemoveTaskId());
             case PUT_OUTCOME -> outcomes.put(record.getPutOutcome(), timeNanos);
@@ -213,6 +231,29 @@ public final class Ledger {
             case CHANGE_NOT_SET ->
                 throw new IllegalStateException("unknown ledger record, written by a newer version of edgebid");
         }
+    }
+
+    /** Returns a record with the effect that {@code record} would have now, without the parts of a row that it keeps. */
+    public LedgerRecord omitUnchangedParts(LedgerRecord record) {
+        if (!hasFormat(Formats.RELEASE_0_6)) {
+            return record;
+        }
+        TaskRecord task = record.hasPutTask()
+                ? tasks.findLive(record.getPutTask().getSpec().getId())
+                : null;
+        if (task != null) {
+            return LedgerRecord.newBuilder()
+                    .setChangeTask(RowChanges.describeChange(record.getPutTask(), task))
+                    .build();
+        }
+        Reservation reservation = record.hasPutReservation()
+                ? reservations.findByHoldId(record.getPutReservation().getHoldId())
+                : null;
+        return reservation == null
+                ? record
+                : LedgerRecord.newBuilder()
+                        .setChangeReservation(RowChanges.describeChange(record.getPutReservation(), reservation))
+                        .build();
     }
 
     public int getFormatVersion() {

@@ -74,6 +74,11 @@ public final class TaskTable {
         return byId.containsKey(taskId);
     }
 
+    /** Returns null for a released task too. */
+    public @Nullable TaskRecord findLive(String taskId) {
+        return byId.get(taskId);
+    }
+
     public boolean isFull() {
         return byId.size() >= Ledger.MAX_LIVE_TASK_COUNT || sizeBytes >= Ledger.MAX_TABLE_BYTES;
     }

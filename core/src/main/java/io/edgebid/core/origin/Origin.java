@@ -167,8 +167,8 @@ public final class Origin implements SiteLeaseGrantor.Listener {
     }
 
     /** Call it for each further copy of an open request: after a failover, a younger copy may have opened it. */
-    public void repeatRequest(String taskId, OpenRequest open, long firstSentNanos) {
-        driver.reconcile(taskId, new Input.RequestRepeated(open.getIdempotencyKey(), firstSentNanos));
+    public void repeatRequest(String taskId, String idempotencyKey, long firstSentNanos) {
+        driver.reconcile(taskId, new Input.RequestRepeated(idempotencyKey, firstSentNanos));
     }
 
     public void cancelTask(TaskRecord task) {

@@ -1,6 +1,5 @@
 package io.edgebid.core.origin;
 
-import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import io.edgebid.core.leader.LeaderContext;
@@ -47,6 +46,8 @@ final class ReconcilerDriver {
         @Nullable
         SiteSearch search;
 
+        long dueNanos = Long.MAX_VALUE;
+        /** The earliest timer, which is not cancelled when {@link #dueNanos} becomes later. */
         long timerNanos = Long.MAX_VALUE;
     }
 
@@ -105,10 +106,9 @@ final class ReconcilerDriver {
     /** Does nothing unless the task is live, or is being submitted. */
     void reconcile(String taskId, Input input) {
         Entry entry = entriesByTaskId.get(taskId);
-        if (entry != null && entry.draft != null) {
-            reconcile(entry.draft, input);
-        } else if (tasks.containsLive(taskId)) {
-            reconcile(requireNonNull(tasks.findById(taskId)), input);
+        TaskRecord row = entry != null && entry.draft != null ? entry.draft : tasks.findLive(taskId);
+        if (row != null) {
+            reconcile(row, input);
         }
     }
 
@@ -147,7 +147,9 @@ final class ReconcilerDriver {
                 : task.current() != null) {
             TaskRecord.Builder encoded = codec.encodeTask(task, row);
             // The quick stop of an automatic move changes no row.
-            row = entry.progress.step() instanceof Stopping && encoded.build().equals(stored)
+            row = entry.progress.step() instanceof Stopping
+                            && task.request() == null
+                            && encoded.build().equals(stored)
                     ? stored
                     : writer.saveTask(encoded);
             entry.draft = null;
@@ -176,12 +178,17 @@ final class ReconcilerDriver {
     }
 
     private void scheduleTick(String taskId, Entry entry, long dueNanos) {
+        entry.dueNanos = dueNanos;
         if (dueNanos < entry.timerNanos) {
             entry.timerNanos = dueNanos;
             context.scheduleAt(dueNanos, () -> {
                 if (entry.timerNanos == dueNanos) {
                     entry.timerNanos = Long.MAX_VALUE;
-                    reconcile(taskId, new Input.Tick());
+                    if (entry.dueNanos <= context.getNowNanos()) {
+                        reconcile(taskId, new Input.Tick());
+                    } else {
+                        scheduleTick(taskId, entry, entry.dueNanos);
+                    }
                 }
             });
         }

@@ -83,6 +83,10 @@ public final class RequestTable {
         return entry == null;
     }
 
+    public boolean isOpen(String idempotencyKey) {
+        return openByKey.containsKey(idempotencyKey);
+    }
+
     public boolean isOpen(OpenRequest request) {
         Entry entry = openByKey.get(request.getIdempotencyKey());
         return entry != null && entry.fingerprint() == request.getFingerprint();

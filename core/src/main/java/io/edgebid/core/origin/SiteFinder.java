@@ -1,12 +1,11 @@
 package io.edgebid.core.origin;
 
-import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import io.edgebid.core.health.FailureHistories;
 import io.edgebid.core.leader.LeaderContext;
 import io.edgebid.core.lease.WorkerLeases;
 import io.edgebid.core.ledger.Admission;
-import io.edgebid.core.ledger.TaskTable;
 import io.edgebid.core.model.Readiness;
 import io.edgebid.core.model.Timing;
 import io.edgebid.core.move.Allocation;
@@ -196,7 +195,8 @@ public final class SiteFinder {
                         .getReservations()
                         .findByHoldId(row.getPlacement().getHoldId())
                 : null;
-        if (local != null) {
+        if (local != null
+                && local.getCheckpoint().hasBlob() != row.getCheckpoint().hasBlob()) {
             announced.setCheckpoint(local.getCheckpoint());
         }
         Demand anywhere = Demand.ofTask(announced.build(), goal.cause(), context.getSiteId(), 0);
@@ -275,8 +275,7 @@ public final class SiteFinder {
     }
 
     private TaskRecord getRow(SiteSearch open) {
-        TaskTable tasks = context.getLedger().getTasks();
-        String taskId = open.search.spec().getId();
-        return tasks.containsLive(taskId) ? requireNonNull(tasks.findById(taskId)) : open.row;
+        return requireNonNullElse(
+                context.getLedger().getTasks().findLive(open.search.spec().getId()), open.row);
     }
 }

@@ -106,8 +106,10 @@ record TaskCodec(LeaderContext context, SiteLeaseGrantor leases) {
             encoded.setSource(encodeAllocation(task.previous(), row));
         }
         if (task.current() != null) {
-            Placement.Builder placement = encodeAllocation(task.current(), row);
-            encoded.setPlacement(task.epoch() == row.getEpoch() ? placement : startEpoch(placement, row, encoded));
+            encoded.setPlacement(
+                    task.epoch() == row.getEpoch()
+                            ? encodeAllocation(task.current(), row)
+                            : startEpoch(task.current(), row, encoded));
         }
         if (task.handover() != null) {
             encodeHandover(task.handover(), task.request(), row, encoded);
@@ -136,8 +138,9 @@ record TaskCodec(LeaderContext context, SiteLeaseGrantor leases) {
                                 + Timing.READINESS_TIMEOUT;
     }
 
-    private Placement.Builder startEpoch(Placement.Builder placement, TaskRecord row, TaskRecord.Builder encoded) {
-        boolean resumed = isSame(placement, row.getPlacement()) || isSame(placement, row.getSource());
+    private Placement.Builder startEpoch(Allocation current, TaskRecord row, TaskRecord.Builder encoded) {
+        Placement.Builder placement = encodeAllocation(current, row);
+        boolean resumed = isSame(current.id(), row.getPlacement()) || isSame(current.id(), row.getSource());
         if (!resumed && changesSpec(placement.getCause(), encoded.getSpec(), row.getSpec())) {
             // The failures may have been those of the previous model or parameters.
             encoded.clearFailures();
@@ -165,7 +168,7 @@ record TaskCodec(LeaderContext context, SiteLeaseGrantor leases) {
         }
         if (handover.stage() != Stage.QUICK_STOP) {
             if (!context.isLocal(winner.getSite())
-                    && !isSame(placement, row.getPreparation().getWinner())) {
+                    && !isSame(winner.id(), row.getPreparation().getWinner())) {
                 leases.openGeneration(winner.getSite());
             }
             encoded.setPreparation(move.setSourceRunning(handover.stage() == Stage.PREPARING)
@@ -208,15 +211,15 @@ record TaskCodec(LeaderContext context, SiteLeaseGrantor leases) {
 
     /** What its host has reported stays with an allocation, whichever field of the row has it. */
     static Placement.Builder encodeAllocation(Allocation allocation, TaskRecord row) {
-        Placement.Builder placement = Placement.newBuilder()
-                .setSite(allocation.getSite())
-                .setAttemptId(allocation.id().attemptId())
-                .setHoldId(allocation.id().holdId());
-        if (isSame(placement, row.getPlacement())) {
-            placement = row.getPlacement().toBuilder();
-        } else if (isSame(placement, row.getSource())) {
-            placement = row.getSource().toBuilder();
-        }
+        Allocation.Id id = allocation.id();
+        Placement.Builder placement = isSame(id, row.getPlacement())
+                ? row.getPlacement().toBuilder()
+                : isSame(id, row.getSource())
+                        ? row.getSource().toBuilder()
+                        : Placement.newBuilder()
+                                .setSite(id.site())
+                                .setAttemptId(id.attemptId())
+                                .setHoldId(id.holdId());
         return placement
                 .setMachine(allocation.machine())
                 .setRttMs(allocation.rttMs())
@@ -224,10 +227,8 @@ record TaskCodec(LeaderContext context, SiteLeaseGrantor leases) {
                 .setCommitted(allocation.hasReached(Phase.COMMITTED));
     }
 
-    private static boolean isSame(Placement.Builder first, Placement second) {
-        return first.getAttemptId() == second.getAttemptId()
-                && first.getHoldId() == second.getHoldId()
-                && first.getSite().equals(second.getSite());
+    private static boolean isSame(Allocation.Id id, Placement placement) {
+        return id.equals(decodeId(placement));
     }
 
     private PendingMove decodePendingMove(OwedMove owed) {
