@@ -51,6 +51,21 @@ States that differ only in times, epochs or counters count as one, so it is no p
 
 Three known issues ended. Two were refusals after a stop, which rule 3 excludes. The third was a recall that took over the preparation of a task that was still loading: it now asks the same rule as any award.
 
+## Cost, and small rows
+
+The simulator ran 800 offloads at once from one origin, 40 times on one thread. These are the medians of the last 20, for each offload. The allocation is that of the whole simulated city.
+
+| | Allocated | Origin's log | The same two with 1,000 bytes of parameters |
+|---|---|---|---|
+| The procedure | 138 KB | 1,234 B | 359 KB, 5,252 B |
+| The reconciler, as first written | 148 KB | 1,243 B | |
+| Without two idle calls for each move, and with `RowChanges` | 129 KB | 922 B | 183 KB, 922 B |
+
+The idle calls were the tick of a finished move, and the first copy of a request. Processor time varied from 106 to 228 µs between runs of one build on a shared host, so it showed no difference.
+
+`RowChanges` omits each large part of a row that equals the stored one, in `LeaderContext.write`, so every writer gains and none knows of it. A record for each kind of step would save
+about 20 bytes of scalars more, but each would need its own replay. A diff of serialized rows would make followers parse more than before.
+
 ## A wrong guess: the size
 
 The aim was two thirds of the lines. The replaced classes had 3,985, and their successors have about as many: half in the function and its types, and half at the boundary.
