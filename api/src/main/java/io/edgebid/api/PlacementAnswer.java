@@ -37,7 +37,7 @@ public record PlacementAnswer(
     /**
      * Why one site could not take the task.
      *
-     * @param resource that of the first shortage, with its two amounts, for clients of release 0.3.0
+     * @param resource that of the first shortage, with its two amounts
      * @param shortages null if the site's last report shows none
      */
     public record Candidate(
@@ -48,13 +48,6 @@ public record PlacementAnswer(
             @Nullable Long required,
             @Nullable Long available,
             @Nullable List<Shortage> shortages) {
-        public Candidate {
-            // A node before release 0.4.0 states only the first.
-            if (shortages == null && resource != null && required != null && available != null) {
-                shortages = List.of(Shortage.of(reason, resource, required, available));
-            }
-        }
-
         public static Candidate of(String site, String reason, @Nullable Double rttMs, List<Shortage> shortages) {
             if (shortages.isEmpty()) {
                 return new Candidate(site, reason, rttMs, null, null, null, null);

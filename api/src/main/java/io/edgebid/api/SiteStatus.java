@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param failingTaskCount this origin's tasks that have not been ready since an execution failed
  * @param unreachableTaskCount this origin's tasks whose host it cannot reach
  * @param delayedMoveCount acknowledged moves that a fault is delaying
- * @param onOriginUnreachable the default of the tasks submitted here; null from a node before release 0.4.0
+ * @param onOriginUnreachable the default of the tasks submitted here; null for a value of a later release
  */
 public record SiteStatus(
         String id,

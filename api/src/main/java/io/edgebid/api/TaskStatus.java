@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param failureCount its consecutive failed executions, at any site
  * @param checkpointError why its latest checkpoint was not stored
  * @param kind null for a kind of a later release
- * @param onOriginUnreachable null from a node before release 0.4.0
+ * @param onOriginUnreachable null for a value of a later release
  */
 @JsonInclude(JsonInclude.Include.ALWAYS)
 public record TaskStatus(

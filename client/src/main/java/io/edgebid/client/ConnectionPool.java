@@ -10,7 +10,7 @@ import java.util.SequencedSet;
 import java.util.function.Supplier;
 
 /**
- * Lends the connections to a node without HTTP/2. Unlike Netty's pools it opens only a few at a time, and a waiting request takes whichever
+ * Lends the connections to a proxy without HTTP/2. Unlike Netty's pools it opens only a few at a time, and a waiting request takes whichever
  * is free first: a TLS handshake for each request would keep an overloaded node overloaded. Confined to one event loop.
  */
 final class ConnectionPool {

@@ -28,8 +28,8 @@ import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Sends requests to one node: over a single HTTP/2 connection, or to a node of an earlier release over a pool of
- * HTTP/1.1 connections. Confined to one event loop.
+ * Sends requests to one node: over a single HTTP/2 connection, or over a pool of HTTP/1.1 connections
+ * if a proxy in front of the node lacks HTTP/2. Confined to one event loop.
  */
 final class NodeConnections {
     static final int MAX_RESPONSE_BYTES = 256 << 20;
@@ -117,7 +117,7 @@ final class NodeConnections {
         });
     }
 
-    /** Negotiates again whenever no connection is left, since the node may have been upgraded. */
+    /** Negotiates again whenever no connection is left, since another server may answer at the URL. */
     private void sendOnAnyConnection(
             Supplier<@Nullable Request> requestFactory, boolean newConnectionRequired, Promise<Response> response) {
         if (session != null && !session.isAcceptingRequests()) {
@@ -162,7 +162,7 @@ final class NodeConnections {
         return result;
     }
 
-    /** Without TLS there is no ALPN. A node without HTTP/2 rejects the preface, which ends this connection. */
+    /** Without TLS there is no ALPN. A proxy without HTTP/2 rejects the preface, which ends this connection. */
     private void tryPlainHttp2(Channel channel, Promise<Boolean> result) {
         Http2Session candidate = new Http2Session(channel, url, observer);
         Future<?> timer = loop.schedule(

@@ -166,7 +166,8 @@ public final class CityCommand {
 
         @Option(
                 names = "--update-all-sites",
-                description = "Tell every site of the added machines. Nodes before release 0.4.0 need that.")
+                description =
+                        "Tell every site of the added machines, as one that takes larger tasks than before needs.")
         private boolean updatesAllSites;
 
         @Override

@@ -110,7 +110,6 @@ record TaskHealthTracker(LeaderContext context, ExecutionTable executions, Quara
                             .setFailureReport(HealthMessage.newBuilder()
                                     .setLocation(location)
                                     .setTaskKey(task.hashCode())
-                                    .setModel(reservation.getSpec().getModel())
                                     .setLongestRunMs(history.getLongestRunMs())
                                     .setReason(task + " failed here and then worked elsewhere: "
                                             + history.getLastFailure())));

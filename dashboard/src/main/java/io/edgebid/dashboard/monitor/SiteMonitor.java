@@ -152,8 +152,7 @@ final class SiteMonitor implements AutoCloseable {
         return SiteDetail.of(
                 client.listMachines().join().machines(),
                 affectedTaskCount == 0 ? List.of() : client.listTasks().join(),
-                awaitOptionalResult(ProblemType.ROUTE_NOT_FOUND, client.listGuests())
-                        .orElse(null));
+                client.listGuests().join());
     }
 
     /** Blocks until the site answers. A site whose last poll failed is not asked. */

@@ -7,20 +7,15 @@ import io.edgebid.api.TaskState;
 import io.edgebid.api.TaskStatus;
 import java.util.List;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
-/**
- * The machines and tasks behind the counts of a site's status.
- *
- * @param guests null from a node before release 0.4.0
- */
+/** The machines and tasks behind the counts of a site's status. */
 public record SiteDetail(
         List<Machine> machines,
         Excerpt<TaskStatus> failingTasks,
         Excerpt<TaskStatus> unreachableTasks,
         Excerpt<TaskStatus> delayedTasks,
         Excerpt<TaskStatus> pendingTasks,
-        @Nullable Excerpt<Guest> guests) {
+        Excerpt<Guest> guests) {
     /** The first {@code items} of {@code totalCount}. */
     public record Excerpt<T>(List<T> items, int totalCount) {
         private static final int MAX_ITEM_COUNT = 50;
@@ -31,7 +26,7 @@ public record SiteDetail(
         }
     }
 
-    public static SiteDetail of(List<Machine> machines, List<TaskStatus> tasks, @Nullable List<Guest> guests) {
+    public static SiteDetail of(List<Machine> machines, List<TaskStatus> tasks, List<Guest> guests) {
         List<TaskStatus> active = tasks.stream()
                 .filter(task -> task.state() == TaskState.PENDING || task.state() == TaskState.RUNNING)
                 .toList();
@@ -41,6 +36,6 @@ public record SiteDetail(
                 Excerpt.of(active.stream().filter(task -> task.hostUnreachableSince() != null)),
                 Excerpt.of(active.stream().filter(task -> PlacementAnswer.DELAY_FAULT.equals(task.delay()))),
                 Excerpt.of(active.stream().filter(task -> task.state() == TaskState.PENDING)),
-                guests == null ? null : Excerpt.of(guests.stream()));
+                Excerpt.of(guests.stream()));
     }
 }

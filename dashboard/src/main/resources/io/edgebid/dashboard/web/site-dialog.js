@@ -143,14 +143,14 @@ export async function loadSite(siteId) {
       "Guests",
       "Tasks of other sites that have capacity here.",
       ["Task", "Origin", "Model", "Machine", "Running"],
-      (guests?.items ?? []).map(({ task, origin, model, machine, running }) => [
+      guests.items.map(({ task, origin, model, machine, running }) => [
         createTaskLink(task, origin),
         createId(origin),
         createId(model),
         String(machine),
         running ? "yes" : "no",
       ]),
-      guests?.total_count,
+      guests.total_count,
     ),
   ];
 }

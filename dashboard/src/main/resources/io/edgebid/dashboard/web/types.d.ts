@@ -284,7 +284,7 @@ interface SiteDetail {
   unreachable_tasks: Excerpt<TaskStatus>;
   delayed_tasks: Excerpt<TaskStatus>;
   pending_tasks: Excerpt<TaskStatus>;
-  guests?: Excerpt<{ origin: string; task: string; model: string; machine: number; running: boolean }>;
+  guests: Excerpt<{ origin: string; task: string; model: string; machine: number; running: boolean }>;
 }
 
 interface ActionView {

@@ -151,7 +151,6 @@ final class ApiRoutes {
         }
     }
 
-    /** A leader of an earlier release rejects the field, so it is set only if the client did. */
     private static void setMaxPreparation(ClientRequest.Builder call, @Nullable Double maxPreparationS) {
         if (maxPreparationS != null) {
             call.setMaxPreparationNanos(Timing.fromMillis(1000 * maxPreparationS));
