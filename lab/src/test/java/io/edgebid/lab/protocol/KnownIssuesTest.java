@@ -17,7 +17,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** The README's known issues that no other test class shows. Only {@link #requirePromise} may fail in each. */
+/** The known issues that no other test class shows. Only {@link #requirePromise} may fail in each. */
 class KnownIssuesTest {
     private static final String ORIGIN = "origin";
     private static final String HOST = "host";
