@@ -93,6 +93,7 @@ public record AotCache(
         List<String> description = new ArrayList<>(
                 List.of(NodeJvm.getExecutable(), Runtime.version().toString()));
         for (Path jar : Stream.concat(classPath.stream(), FileTrees.listTree(jarDirectory.resolve("lib")).stream())
+                .filter(Files::isRegularFile)
                 .sorted()
                 .toList()) {
             description.add(jar + " " + Files.size(jar) + " " + Files.getLastModifiedTime(jar));

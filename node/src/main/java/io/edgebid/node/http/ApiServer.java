@@ -70,17 +70,12 @@ public final class ApiServer extends ChannelInitializer<Channel> {
         this(tokens, service, (Tls) null);
     }
 
-    /**
-     * Blocks while it warms up the request path, without calling {@code service}.
-     *
-     * @param tls null to serve plain HTTP
-     */
+    /** {@code tls} is null to serve plain HTTP. */
     public ApiServer(TokenFile tokens, NodeService service, @Nullable Tls tls) {
         this(tokens, service, Limits.DEFAULT);
         if (tls != null) {
             requireTls(tls.serverHandlerFactory());
         }
-        ApiWarmUp.exerciseRequestPath(tls);
     }
 
     ApiServer(TokenFile tokens, NodeService service, Limits limits) {

@@ -33,7 +33,7 @@ import org.jspecify.annotations.Nullable;
  * Sends requests through an in-memory server with fixed replies. A burst may be a node's first traffic, and would
  * otherwise pay for class loading, Jackson's introspection and interpreted code (journal/http-server.md).
  */
-final class ApiWarmUp implements NodeService {
+public final class ApiWarmUp implements NodeService {
     private static final int REQUESTS_PER_ROUND = 4;
 
     private static final Answer PLACED = Answer.newBuilder()
@@ -50,7 +50,7 @@ final class ApiWarmUp implements NodeService {
     private ApiWarmUp() {}
 
     /** With {@code tls}, each round also has a handshake. */
-    static void exerciseRequestPath(ApiServer.@Nullable Tls tls) {
+    public static void exerciseRequestPath(ApiServer.@Nullable Tls tls) {
         EmbeddedChannel channel = new EmbeddedChannel(createServer());
         ApiServer http2Server = createServer();
         if (tls != null) {

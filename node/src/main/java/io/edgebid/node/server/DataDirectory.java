@@ -23,6 +23,7 @@ final class DataDirectory implements Closeable {
     private final Path directory;
     private final CopyDetector copyDetector;
     private final FileChannel lockFile;
+    private final boolean usedBefore;
 
     DataDirectory(Path directory, DataOwner owner) throws IOException {
         this.directory = directory;
@@ -31,6 +32,7 @@ final class DataDirectory implements Closeable {
             throw new InvalidInputException(directory, "data_directory must be a directory");
         }
         FileDisk.createDirectory(directory.toAbsolutePath());
+        usedBefore = Files.exists(directory.resolve("lock"));
         lockFile = FileChannel.open(directory.resolve("lock"), CREATE, WRITE);
         try {
             if (lockFile.tryLock() == null) {
@@ -42,6 +44,11 @@ final class DataDirectory implements Closeable {
             lockFile.close();
             throw e;
         }
+    }
+
+    /** Returns whether an earlier process has had this directory. */
+    boolean wasUsedBefore() {
+        return usedBefore;
     }
 
     /** Opens the log's directory, after recording that it was copied or that the operator has marked it as restored. */

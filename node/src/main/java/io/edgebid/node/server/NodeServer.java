@@ -12,6 +12,7 @@ import io.edgebid.node.config.UnitFile;
 import io.edgebid.node.executor.ProcessExecutor;
 import io.edgebid.node.executor.SimulatedExecutor;
 import io.edgebid.node.http.ApiServer;
+import io.edgebid.node.http.ApiWarmUp;
 import io.edgebid.node.metrics.NodeMetrics;
 import io.edgebid.node.platform.NodeObserver;
 import io.edgebid.node.platform.Platform;
@@ -37,6 +38,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.slf4j.MDC;
@@ -66,6 +68,7 @@ public final class NodeServer {
     private final Node node;
     private final NodeService service;
     private final ServiceBridge bridge;
+    private final ApiServer.@Nullable Tls apiTls;
     private final ApiServer apiServer;
     private final ConfigReloader reloader;
     private final SystemdNotifier systemd;
@@ -111,7 +114,10 @@ public final class NodeServer {
                 random,
                 fatalErrorHandler,
                 new RecoverableErrorLog(loop));
-        DiskWarmUp.exerciseLog(platform.disk());
+        if (!dataDirectory.wasUsedBefore()) {
+            // A restarted node runs the same code when it catches up.
+            DiskWarmUp.exerciseLog(platform.disk());
+        }
         transport.restoreAddresses(platform.disk());
         TaskExecutor executor = createExecutor();
         reloader = new ConfigReloader(
@@ -127,11 +133,12 @@ public final class NodeServer {
         node = new Node(settings, platform, executor, observer);
         service = new ExpiryAwareService(node, () -> loaded.tls().hasExpired());
         bridge = new ServiceBridge(service, loop, apiLoop);
-        ApiServer.Tls apiTls = new ApiServer.Tls(
-                allocator -> loaded.tls().createApiHandler(allocator),
-                allocator -> loaded.tls().createHandler(allocator, /* client= */ true));
-        boolean loopback = config.apiListenAddress().getAddress().isLoopbackAddress();
-        apiServer = new ApiServer(loaded.tokens(), bridge, loopback ? null : apiTls);
+        apiTls = config.apiListenAddress().getAddress().isLoopbackAddress()
+                ? null
+                : new ApiServer.Tls(
+                        allocator -> loaded.tls().createApiHandler(allocator),
+                        allocator -> loaded.tls().createHandler(allocator, /* client= */ true));
+        apiServer = new ApiServer(loaded.tokens(), bridge, apiTls);
         apiServer
                 .getRouter()
                 .addRoute(
@@ -146,11 +153,27 @@ public final class NodeServer {
         return apiServer.getRouter().listRoutes();
     }
 
+    /**
+     * Returns after the warm-up. A node that restarts serves during most of that, since its site and its tasks are waiting
+     * for it (journal/server-jvm.md).
+     */
     public void start() {
+        boolean restarted = dataDirectory.wasUsedBefore();
         if (Boolean.getBoolean("edgebid.initializeClasses")) {
             ProtocolClasses.initializeAll();
         }
-        var _ = ProtocolWarmUp.exerciseProtocol(settings.policy(), plugin);
+        var _ = ProtocolWarmUp.exerciseProtocol(settings.policy(), plugin, () -> {
+            if (restarted) {
+                startServing();
+            }
+            ApiWarmUp.exerciseRequestPath(apiTls);
+        });
+        if (!restarted) {
+            startServing();
+        }
+    }
+
+    private void startServing() {
         DiskWarmUp.exerciseLogThread(loop);
         if (Boolean.getBoolean("edgebid.trimHeap")) {
             Runtime runtime = Runtime.getRuntime();

@@ -61,13 +61,22 @@ final class ProtocolWarmUp implements EventLoop {
 
     private ProtocolWarmUp() {}
 
-    /** Returns the number of placements made. */
-    static int exerciseProtocol(NegotiationPolicy policy, NodePlugin plugin) {
+    /**
+     * Returns the number of placements made.
+     *
+     * @param onLoaded runs after the first round, which loads the protocol's classes
+     */
+    static int exerciseProtocol(NegotiationPolicy policy, NodePlugin plugin, Runnable onLoaded) {
         ProtocolWarmUp city = new ProtocolWarmUp();
         try (var _ = MDC.putCloseable(NodeServer.WARM_UP_LOG_KEY, "true")) {
             city.startNodes(policy, plugin);
         }
-        JitWarmUp.repeatRounds(city::runRound);
+        JitWarmUp.repeatRounds(round -> {
+            city.runRound(round);
+            if (round == 0) {
+                onLoaded.run();
+            }
+        });
         return city.placedCount;
     }
 

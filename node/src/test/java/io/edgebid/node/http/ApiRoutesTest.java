@@ -2,6 +2,7 @@ package io.edgebid.node.http;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.edgebid.api.NodeHealth;
@@ -27,7 +28,6 @@ import io.edgebid.core.proto.TaskPage;
 import io.edgebid.core.proto.TaskSpec;
 import io.edgebid.core.proto.TaskState;
 import io.edgebid.core.proto.TaskView;
-import io.edgebid.node.config.TokenFile;
 import io.edgebid.node.http.TestConnection.Response;
 import io.edgebid.node.replication.ReplicatedLog.RecoveryResult;
 import io.edgebid.node.runtime.NodeStatus;
@@ -247,9 +247,8 @@ class ApiRoutesTest {
     }
 
     @Test
-    void warmsUpWithoutCallingTheService() {
-        var _ = new ApiServer(TokenFile.ofOperator("token"), server);
-        assertThat(server.requests).isEmpty();
+    void answersTheWarmUpWithItsExpectedStatuses() {
+        assertThatNoException().isThrownBy(() -> ApiWarmUp.exerciseRequestPath(/* tls= */ null));
     }
 
     private void assertInvalid(Response response, String expectedDetail) {

@@ -31,6 +31,12 @@ class DataDirectoryTest {
     }
 
     @Test
+    void tellsAFirstStartFromARestart() throws IOException {
+        assertThat(openDirectory("city 1").wasUsedBefore()).isFalse();
+        assertThat(openDirectory("city 1").wasUsedBefore()).isTrue();
+    }
+
+    @Test
     void refusesAnotherCityUntilTheOperatorAdoptsTheData() throws IOException {
         openDirectory("city 1");
         assertThatThrownBy(() -> openDirectory("city 2")).hasMessageContainingAll("another city", "\"city 2\"");
@@ -79,10 +85,12 @@ class DataDirectoryTest {
         assertThatThrownBy(() -> openDirectory("city 1")).hasMessageContaining(path.resolve(name) + " is corrupt");
     }
 
-    private void openDirectory(String... cityIds) throws IOException {
+    /** Returns the directory, closed again. */
+    private DataDirectory openDirectory(String... cityIds) throws IOException {
         try (DataDirectory directory =
                 new DataDirectory(path, new DataOwner(new NodeId(SITE.id(), 0), List.of(cityIds)))) {
             assertThat(directory.openDisk().listFiles()).doesNotContain("log");
+            return directory;
         }
     }
 }

@@ -11,7 +11,7 @@ class ProtocolWarmUpTest {
     void placesEverySubmissionAndSomeOffloads() {
         int submissionCount = JitWarmUp.ROUND_COUNT * 5;
 
-        assertThat(ProtocolWarmUp.exerciseProtocol(NegotiationPolicy.DEFAULT, new NodePlugin() {}))
+        assertThat(ProtocolWarmUp.exerciseProtocol(NegotiationPolicy.DEFAULT, new NodePlugin() {}, () -> {}))
                 .isGreaterThan(submissionCount);
     }
 }
