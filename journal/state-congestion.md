@@ -69,6 +69,9 @@ Single runs on 4 or 8 cores of a shared 32-core host, with the installed JVM opt
 - **The small-state outage was all ours.** With the window in place, 52% of the offloads were still refused. `ss` showed sockets with 500 KB unsent and nothing in flight. On loopback, TCP sees no distance and hands `tc` packets of up to 64 KB.
   A FIFO of 50 ms at 5 Mbit/s holds 31 KB, so it drops such a packet at every try, for ever. A router sees packets of 1,500 bytes. `ip link set lo gso_max_segs 1` gives the test those.
 
+- **Doubling is fast enough on an idle link.** A last state over an idle link of 80 ms took so many round trips that its task's gap was 503 ms (`SlowLinkUpdateTest`). The window now quadruples until it first meets a queue.
+  Quadrupling after each probe too raised the queue's p99 from 38 to 64 ms with 24 senders.
+
 ## What it does not fix
 
 The 9 s deadline still stops tasks whose states are queued, and a prepared move still sends a whole state twice. Both need transfers of changes only.

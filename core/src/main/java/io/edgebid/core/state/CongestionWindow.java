@@ -22,6 +22,9 @@ public final class CongestionWindow<P> {
     /** The window after an idle period, in frames. It leaves at once, so the narrowest link must queue it. */
     private static final int INITIAL_FRAME_COUNT = 3;
 
+    /** After an idle period, the window quadruples in each round trip that meets no queue. */
+    private static final int IDLE_LINK_GAIN = 3;
+
     /** Fills 10 Gbit/s over 13 ms, and is below what a connection buffers. */
     private static final int MAX_BYTES = 16 << 20;
 
@@ -46,7 +49,7 @@ public final class CongestionWindow<P> {
     private final Map<P, Path> busyPaths = new LinkedHashMap<>();
 
     private double windowBytes;
-    /** Below this, the window doubles in each round trip. */
+    /** Below this, the window at least doubles in each round trip. */
     private double slowStartLimitBytes;
 
     private long activityNanos = Timing.NEVER;
@@ -137,6 +140,9 @@ public final class CongestionWindow<P> {
             // The first frame to a peer has waited in the same queue as those to the others.
             path.baseRttNanos = Math.max(rttNanos - queueDelayNanos, rttNanos / 2 / 2);
         }
+        // A path's first sample is its own base, so it cannot show a queue.
+        boolean queueEmpty =
+                path.baseRttNanos != Long.MAX_VALUE && rttNanos - path.baseRttNanos < Timing.TIMER_RESOLUTION / 2;
         path.baseRttNanos = Math.min(path.baseRttNanos, rttNanos);
         // A queue delays consecutive frames, and jitter mostly does not.
         long filteredRttNanos = Math.min(rttNanos, path.previousRttNanos);
@@ -145,22 +151,27 @@ public final class CongestionWindow<P> {
         if (acknowledgedBytes > 0 && sentNanos >= drainedNanos) {
             queueDelayNanos = filteredRttNanos - path.baseRttNanos;
             queueNanos = nowNanos;
-            adjustWindow(path.baseRttNanos, filteredRttNanos, acknowledgedBytes, limitedBytes);
+            adjustWindow(path.baseRttNanos, filteredRttNanos, acknowledgedBytes, limitedBytes, queueEmpty);
         }
     }
 
     /** Over one round trip, the window is multiplied by (target round trip / measured one), and gains one frame. */
-    private void adjustWindow(long baseRttNanos, long rttNanos, long acknowledgedBytes, long limitedBytes) {
+    private void adjustWindow(
+            long baseRttNanos, long rttNanos, long acknowledgedBytes, long limitedBytes, boolean queueEmpty) {
         long targetRttNanos = baseRttNanos + Math.max(TARGET_DELAY, baseRttNanos >> 2);
         double gain = (double) targetRttNanos / Math.max(1, rttNanos) - 1;
         if (gain < 0) {
             slowStartLimitBytes = 0;
             congested = true;
         } else if (windowBytes < slowStartLimitBytes) {
-            gain = 1;
+            // After an idle period each round trip may lie in a task's gap. After a probe, other senders share the
+            // link.
+            gain = queueEmpty && slowStartLimitBytes == MAX_BYTES ? IDLE_LINK_GAIN : 1;
+        } else {
+            gain = Math.min(gain, 1);
         }
-        double changeBytes = limitedBytes * (double) frameBytes / windowBytes
-                + (gain < 0 ? acknowledgedBytes : limitedBytes) * Math.min(gain, 1);
+        double changeBytes =
+                limitedBytes * (double) frameBytes / windowBytes + (gain < 0 ? acknowledgedBytes : limitedBytes) * gain;
         windowBytes = Math.clamp(windowBytes + changeBytes, frameBytes, MAX_BYTES);
     }
 
