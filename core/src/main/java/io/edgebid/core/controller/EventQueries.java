@@ -17,7 +17,7 @@ import java.util.Map;
  * after the records before it have committed.
  */
 final class EventQueries {
-    /** Leaves time for a failover before the gateway's deadline. It is the event stream's heartbeat interval. */
+    /** Leaves time for a failover before the forwarder's deadline. It is the event stream's heartbeat interval. */
     private static final long WAIT_TIMEOUT = Timing.fromMillis(1000);
 
     private final LeaderContext context;

@@ -17,7 +17,7 @@ final class RequestInbox {
 
     private final SequencedMap<Caller, Entry> entriesByCaller = new LinkedHashMap<>();
 
-    /** Ignores a gateway's repetition of a request that is still here. A full inbox drops it, and the gateway repeats it. */
+    /** Ignores a forwarder's repetition of a request that is still here. A full inbox drops it, and the forwarder repeats it. */
     void addRequest(Caller caller, ClientRequest request, long nowNanos) {
         if (entriesByCaller.size() < WorkLimits.MAX_BACKLOG_COUNT) {
             entriesByCaller.putIfAbsent(caller, new Entry(caller, request, nowNanos - request.getAgeNanos()));

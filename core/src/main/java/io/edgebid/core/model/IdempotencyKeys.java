@@ -1,6 +1,6 @@
 package io.edgebid.core.model;
 
-/** The keys that a gateway creates. Clients' keys are printable, so a line feed keeps these apart from them. */
+/** The keys that a forwarder creates. Clients' keys are printable, so a line feed keeps these apart from them. */
 public final class IdempotencyKeys {
     private static final char SEPARATOR = '\n';
 

@@ -4,8 +4,8 @@ package io.edgebid.core.model;
 public final class Timing {
     /** Every request is answered within this time. Each deadline below is an age of the request, derived from it. */
     public static final long REQUEST_TIMEOUT = fromMillis(2000);
-    /** For the gateway's tick and a garbage collection. */
-    private static final long GATEWAY_BUDGET = fromMillis(130);
+    /** For the forwarder's tick and a garbage collection. */
+    private static final long FORWARDER_BUDGET = fromMillis(130);
     /** For a commit, and a stall of 200 ms at a leader whose timers already run late. */
     private static final long COMMIT_BUDGET = fromMillis(270);
     /** For an election and the new leader's first commit. */
@@ -14,8 +14,8 @@ public final class Timing {
     public static final long HANDOVER_BUDGET = fromMillis(400);
 
     /** The node that received the request stops waiting for the leader: 1.87 s. */
-    public static final long ANSWER_DEADLINE = REQUEST_TIMEOUT - GATEWAY_BUDGET;
-    /** A placed task is answered as not started, and a gateway that has heard no leader gives up: 1.6 s. */
+    public static final long ANSWER_DEADLINE = REQUEST_TIMEOUT - FORWARDER_BUDGET;
+    /** A placed task is answered as not started, and a forwarder that has heard no leader gives up: 1.6 s. */
     public static final long START_DEADLINE = ANSWER_DEADLINE - COMMIT_BUDGET;
     /** The same with evidence of a fault: 1.4 s. */
     public static final long FAULTY_START_DEADLINE = ANSWER_DEADLINE - FAILOVER_BUDGET;

@@ -14,7 +14,7 @@ public final class WorkLimits {
     /** The data that is encoded or compressed in one step: a log entry, a part of an answer, or a block of rows. */
     public static final int CHUNK_BYTES = 64 << 10;
 
-    /** The requests that wait at a leader, or at a gateway in each class. Two of the largest sheds fit. */
+    /** The requests that wait at a leader, or at a forwarder in each class. Two of the largest sheds fit. */
     public static final int MAX_BACKLOG_COUNT = 20_000;
 
     /** Enough negotiations to saturate a leader, so admitting or tracking more would gain nothing. */

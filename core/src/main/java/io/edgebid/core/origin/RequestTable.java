@@ -25,7 +25,7 @@ import java.util.Set;
 /** Gives every copy of a request the same reply, which is committed under its idempotency key before anyone sees it. */
 public final class RequestTable {
 
-    /** A call at a node's gateway. */
+    /** A call at a node's forwarder. */
     public record Caller(int node, long callId) {}
 
     private record Entry(long fingerprint, Set<Caller> callers) {}

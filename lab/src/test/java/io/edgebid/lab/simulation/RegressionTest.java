@@ -74,7 +74,7 @@ class RegressionTest {
     }
 
     @Test
-    void gatewayThatLosesItsLeaderNeverContradictsTheStoredAnswer() {
+    void forwarderThatLosesItsLeaderNeverContradictsTheStoredAnswer() {
         CityFixture city =
                 CityFixture.builder().addSite("a", 4, 1).addSites("b").startCity();
         city.submitPinnedTask("a", createTask("camera"), 0);

@@ -19,7 +19,7 @@ import io.edgebid.api.ShedRequest;
 import io.edgebid.api.TaskIds;
 import io.edgebid.api.TaskSubmission;
 import io.edgebid.api.json.Json;
-import io.edgebid.core.gateway.Gateway;
+import io.edgebid.core.forwarding.RequestForwarder;
 import io.edgebid.core.model.Timing;
 import io.edgebid.core.proto.ClientRequest;
 import io.edgebid.core.proto.DrainRequest;
@@ -199,7 +199,7 @@ final class ApiRoutes {
         RecoveryLoss acceptedLoss =
                 request.hasBody() ? request.parseBody(RecoveryRequest.class).acceptLoss() : null;
         request.rejectUnparsedInput();
-        if (request.computeAgeNanos() > Gateway.MAX_RETRY_AGE) {
+        if (request.computeAgeNanos() > RequestForwarder.MAX_RETRY_AGE) {
             responder.sendProblem(
                     ProblemType.UNAVAILABLE.createProblem(
                             "the request has waited at this node for more than 2 s; check the site's status before trying again"));

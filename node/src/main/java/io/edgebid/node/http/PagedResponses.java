@@ -20,7 +20,7 @@ final class PagedResponses {
     private static final int PAUSE_FACTOR = 4;
 
     private static final Duration MAX_PAUSE = Duration.ofMillis(250);
-    /** Each failure takes the gateway's whole timeout, so this outlasts an election. */
+    /** Each failure takes the forwarder's whole timeout, so this outlasts an election. */
     private static final int MAX_FAILURE_COUNT = 3;
 
     /**

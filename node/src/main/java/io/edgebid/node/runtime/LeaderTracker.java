@@ -1,6 +1,6 @@
 package io.edgebid.node.runtime;
 
-import io.edgebid.core.gateway.LeaderClock;
+import io.edgebid.core.forwarding.LeaderClock;
 import io.edgebid.core.model.NodeId;
 import io.edgebid.core.model.Timing;
 import io.edgebid.core.proto.LeaderNotice;

@@ -2,8 +2,8 @@ package io.edgebid.node.runtime;
 
 import io.edgebid.api.RecoveryLoss;
 import io.edgebid.core.controller.SiteController;
-import io.edgebid.core.gateway.Gateway;
-import io.edgebid.core.gateway.LeaderClock;
+import io.edgebid.core.forwarding.LeaderClock;
+import io.edgebid.core.forwarding.RequestForwarder;
 import io.edgebid.core.leader.LeaderContext;
 import io.edgebid.core.leader.MoveDurationListener;
 import io.edgebid.core.leader.SchedulingDelay;
@@ -44,7 +44,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** All of one node's logic: its part of the site's log, its worker, its gateway and, while it leads, the controller. */
+/** All of one node's logic: its part of the site's log, its worker, its forwarder and, while it leads, the controller. */
 public final class Node implements NodeService, PausableNode, FrameReceiver {
     private static final Logger LOGGER = LoggerFactory.getLogger(Node.class);
     /** Bounds the rate of elections, since a peer repeats its input as soon as it sees a new leader. */
@@ -61,7 +61,7 @@ public final class Node implements NodeService, PausableNode, FrameReceiver {
     private final ExecutionFile executionFile;
     private final Worker worker;
     private final FallbackLease fallbackLease;
-    private final Gateway gateway;
+    private final RequestForwarder forwarder;
     private final FrameFilter filter;
     private final LeaderTracker leaders;
     private final NodeLifecycle lifecycle;
@@ -71,7 +71,7 @@ public final class Node implements NodeService, PausableNode, FrameReceiver {
     private @Nullable LeaderRuntime leadership;
     private MoveDurationListener moveDurationListener = MoveDurationListener.NONE;
     private long failedTermCount;
-    private boolean gatewayTickScheduled;
+    private boolean forwarderTickScheduled;
     private boolean blobsCopied;
 
     public Node(NodeSettings settings, Platform platform, TaskExecutor executor, NodeObserver observer) {
@@ -95,7 +95,7 @@ public final class Node implements NodeService, PausableNode, FrameReceiver {
         worker.setMachines(site.machines(), settings.id().index());
         this.fallbackLease = new FallbackLease(
                 settings.id().index(), incarnation, loop.nanoTime(), worker, this::sendCommitteeMessage);
-        this.gateway = new Gateway(
+        this.forwarder = new RequestForwarder(
                 incarnation,
                 (request, nowNanos) -> sendToLeader(
                         Frame.newBuilder().setRequest(leaders.getClock().dateRequest(request, nowNanos))));
@@ -103,7 +103,7 @@ public final class Node implements NodeService, PausableNode, FrameReceiver {
         this.replica = new LedgerReplica(site, loop, observer, this::startLeading, this::stopLeading);
         this.log = new SiteLog(settings.id(), site, platform, replica, settings.snapshotInterval());
         this.uplink = new UplinkMonitor(loop, log::offerLeadership);
-        this.lifecycle = new NodeLifecycle(loop, log, worker, gateway, leaders);
+        this.lifecycle = new NodeLifecycle(loop, log, worker, forwarder, leaders);
     }
 
     public void start() {
@@ -206,7 +206,7 @@ public final class Node implements NodeService, PausableNode, FrameReceiver {
     private void dispatchFrame(NodeId sender, Frame frame, long arrivalNanos) {
         long nowNanos = loop.nanoTime();
         if (isFromLeader(frame)) {
-            gateway.recordLeaderContact(nowNanos);
+            forwarder.recordLeaderContact(nowNanos);
         } else if (startsPlacement(frame)) {
             log.recordLoad();
         }
@@ -234,7 +234,7 @@ public final class Node implements NodeService, PausableNode, FrameReceiver {
                 deliverIfLeading(
                         controller -> controller.handleWorkerReport(sender.index(), frame.getWorkerReport(), nowNanos));
             case WORKER_COMMAND -> worker.handleCommand(frame.getWorkerCommand(), nowNanos);
-            case REPLY -> gateway.handleReply(frame.getReply(), nowNanos);
+            case REPLY -> forwarder.handleReply(frame.getReply(), nowNanos);
             case LEADER_NOTICE ->
                 leaders.handleNotice(
                         sender, frame.getLeaderNotice(), log.isVoter(), Math.min(arrivalNanos, nowNanos), nowNanos);
@@ -265,9 +265,9 @@ public final class Node implements NodeService, PausableNode, FrameReceiver {
         try {
             // In this order, a pause between the two readings cannot make the request younger.
             long nowNanos = loop.nanoTime();
-            gateway.handleRequest(
+            forwarder.handleRequest(
                     request.toBuilder().setAgeNanos(ageNanos.getAsLong()).build(), onReply, nowNanos);
-            scheduleGatewayTick();
+            scheduleForwarderTick();
         } catch (RuntimeException | Error e) {
             // The HTTP server would answer 500 and continue, although the node's state is now unknown.
             platform.fatalErrorHandler().accept(e);
@@ -339,7 +339,7 @@ public final class Node implements NodeService, PausableNode, FrameReceiver {
                     context,
                     settings.policy(),
                     leaders.getLatestSummary(),
-                    gateway.getLeaderContactNanos(),
+                    forwarder.getLeaderContactNanos(),
                     log,
                     platform.wallClock()::millis);
             NodeId previousLeader = leaders.getLeader();
@@ -378,7 +378,7 @@ public final class Node implements NodeService, PausableNode, FrameReceiver {
 
     private void handleLeaderChange() {
         worker.handleLeaderChange(loop.nanoTime());
-        gateway.handleLeaderChange(loop.nanoTime());
+        forwarder.handleLeaderChange(loop.nanoTime());
     }
 
     private Site getOwnSite() {
@@ -409,13 +409,13 @@ public final class Node implements NodeService, PausableNode, FrameReceiver {
         }
     }
 
-    private void scheduleGatewayTick() {
-        if (!gatewayTickScheduled && gateway.hasOpenCalls()) {
-            gatewayTickScheduled = true;
-            loop.schedule(Gateway.TICK_INTERVAL, () -> {
-                gatewayTickScheduled = false;
-                gateway.tick(loop.nanoTime());
-                scheduleGatewayTick();
+    private void scheduleForwarderTick() {
+        if (!forwarderTickScheduled && forwarder.hasOpenCalls()) {
+            forwarderTickScheduled = true;
+            loop.schedule(RequestForwarder.TICK_INTERVAL, () -> {
+                forwarderTickScheduled = false;
+                forwarder.tick(loop.nanoTime());
+                scheduleForwarderTick();
             });
         }
     }

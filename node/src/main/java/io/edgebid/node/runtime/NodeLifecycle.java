@@ -1,7 +1,7 @@
 package io.edgebid.node.runtime;
 
 import io.edgebid.api.NodeHealth.Reason;
-import io.edgebid.core.gateway.Gateway;
+import io.edgebid.core.forwarding.RequestForwarder;
 import io.edgebid.core.model.Timing;
 import io.edgebid.core.worker.Worker;
 import io.edgebid.node.platform.EventLoop;
@@ -24,7 +24,7 @@ final class NodeLifecycle {
     private final EventLoop loop;
     private final ReplicatedLog log;
     private final Worker worker;
-    private final Gateway gateway;
+    private final RequestForwarder forwarder;
     private final LeaderTracker leaders;
     private long workerStoppingNanos;
     private long shutdownDeadlineNanos;
@@ -35,11 +35,11 @@ final class NodeLifecycle {
     private boolean leaseReleased;
     private boolean stopped;
 
-    NodeLifecycle(EventLoop loop, ReplicatedLog log, Worker worker, Gateway gateway, LeaderTracker leaders) {
+    NodeLifecycle(EventLoop loop, ReplicatedLog log, Worker worker, RequestForwarder forwarder, LeaderTracker leaders) {
         this.loop = loop;
         this.log = log;
         this.worker = worker;
-        this.gateway = gateway;
+        this.forwarder = forwarder;
         this.leaders = leaders;
     }
 
@@ -102,7 +102,7 @@ final class NodeLifecycle {
         // Tasks may take minutes to move and stop. Without a leader, the end of the lease ends them.
         boolean handingOver = !leaseReleased && nowNanos < worker.getLeaseExpiryNanos();
         boolean idle =
-                (leaseReleased && !gateway.hasOpenCalls()) || (!handingOver && nowNanos >= shutdownDeadlineNanos);
+                (leaseReleased && !forwarder.hasOpenCalls()) || (!handingOver && nowNanos >= shutdownDeadlineNanos);
         if (!worker.isIdle()) {
             // A fallback lease lets tasks finish their stop without a leader.
             workerBusyNanos = nowNanos;

@@ -1,2 +1,2 @@
-/** Connects a node's gateway, worker and controller to its replicated log and its platform. */
+/** Connects a node's forwarder, worker and controller to its replicated log and its platform. */
 package io.edgebid.node.runtime;

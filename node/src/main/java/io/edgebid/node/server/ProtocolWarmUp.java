@@ -175,11 +175,11 @@ final class ProtocolWarmUp implements EventLoop {
 
     private void sendBatch(int requestCount, IntFunction<ClientRequest.Builder> createRequest) {
         List<ClientReply> replies = new ArrayList<>();
-        ServiceBridge gateway = new ServiceBridge(
+        ServiceBridge forwarder = new ServiceBridge(
                 requireNonNull(nodes.get(new NodeId(SITES.getFirst().id(), 1))), this, this);
         for (int index = 0; index < requestCount; index++) {
             ClientRequest request = createRequest.apply(index).build();
-            execute(() -> gateway.handleRequest(request, replies::add));
+            execute(() -> forwarder.handleRequest(request, replies::add));
         }
         events.runUntil(() -> replies.size() == requestCount, TIMEOUT);
         placedCount += (int)
@@ -213,7 +213,7 @@ final class ProtocolWarmUp implements EventLoop {
                 Runnable deliver = () -> requireNonNull(nodes.get(destination)).receive(sender, parsed, nanoTime());
                 schedule(Timing.fromMillis(0.1), deliver);
                 if (parsed.hasRequest()) {
-                    // A gateway repeats the requests of a slow burst. This copy meets the original in the leader's
+                    // A forwarder repeats the requests of a slow burst. This copy meets the original in the leader's
                     // table.
                     schedule(Timing.fromMillis(0.2), deliver);
                 }

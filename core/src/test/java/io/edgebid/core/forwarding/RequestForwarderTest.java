@@ -1,4 +1,4 @@
-package io.edgebid.core.gateway;
+package io.edgebid.core.forwarding;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -16,9 +16,9 @@ import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-class GatewayTest {
+class RequestForwarderTest {
     private final List<ForwardedRequest> forwarded = new ArrayList<>();
-    private final Gateway gateway = new Gateway(0, (request, _) -> forwarded.add(request));
+    private final RequestForwarder forwarder = new RequestForwarder(0, (request, _) -> forwarded.add(request));
 
     @Test
     void openOffloadsOfShedsBlockOnlyOtherSheds() {
@@ -26,7 +26,7 @@ class GatewayTest {
         for (int shedCount = 0; shedCount < 2; shedCount++) {
             assertThat(sendRequest(shed)).isEmpty();
             ShedPlan.Builder plan = ShedPlan.newBuilder().addAllTaskIds(Collections.nCopies(10_000, "task"));
-            gateway.handleReply(
+            forwarder.handleReply(
                     ForwardedReply.newBuilder()
                             .setCallId(forwarded.getLast().getCallId())
                             .setReply(ClientReply.newBuilder().setShedPlan(plan))
@@ -45,7 +45,7 @@ class GatewayTest {
         assertThat(sendRequest(shed))
                 .map(reply -> reply.getError().getDetail())
                 .containsExactly("this node is at its limit of 20000 open requests for sheds");
-        gateway.tick(Timing.ANSWER_DEADLINE);
+        forwarder.tick(Timing.ANSWER_DEADLINE);
         assertThat(sendRequest(shed)).isEmpty();
     }
 
@@ -57,23 +57,23 @@ class GatewayTest {
         }
         forwarded.clear();
 
-        gateway.tick(Timing.LEADER_CHANGE_TIMEOUT);
+        forwarder.tick(Timing.LEADER_CHANGE_TIMEOUT);
         assertThat(forwarded).hasSize(WorkLimits.MAX_REQUESTS_PER_BATCH);
-        gateway.tick(Timing.LEADER_CHANGE_TIMEOUT + Gateway.TICK_INTERVAL);
+        forwarder.tick(Timing.LEADER_CHANGE_TIMEOUT + RequestForwarder.TICK_INTERVAL);
         assertThat(forwarded)
                 .map(ForwardedRequest::getCallId)
                 .hasSize(requestCount)
                 .doesNotHaveDuplicates();
 
         forwarded.clear();
-        gateway.handleLeaderChange(Timing.LEADER_CHANGE_TIMEOUT + Gateway.TICK_INTERVAL);
+        forwarder.handleLeaderChange(Timing.LEADER_CHANGE_TIMEOUT + RequestForwarder.TICK_INTERVAL);
         assertThat(forwarded).hasSize(requestCount);
     }
 
     /** Returns the replies that come at once, and so without forwarding. */
     private List<ClientReply> sendRequest(ClientRequest.Builder request) {
         List<ClientReply> replies = new ArrayList<>();
-        gateway.handleRequest(request.build(), replies::add, 0);
+        forwarder.handleRequest(request.build(), replies::add, 0);
         return replies;
     }
 }

@@ -1,4 +1,4 @@
-package io.edgebid.core.gateway;
+package io.edgebid.core.forwarding;
 
 import io.edgebid.core.model.IdempotencyKeys;
 import io.edgebid.core.model.Replies;
@@ -21,7 +21,7 @@ import java.util.function.Consumer;
 import java.util.function.ObjLongConsumer;
 
 /** Forwards each request to the leader, again after a loss or a failover, and answers it before it is 2 s old. */
-public final class Gateway {
+public final class RequestForwarder {
 
     /** Bounds how late an overdue request is answered. */
     public static final long TICK_INTERVAL = Timing.fromMillis(25);
@@ -66,7 +66,7 @@ public final class Gateway {
     private long leaderContactNanos = Timing.NEVER;
 
     /** Call ids start at the random {@code incarnation}, so a reply meant for an earlier process matches nothing. */
-    public Gateway(long incarnation, ObjLongConsumer<ForwardedRequest> leaderSender) {
+    public RequestForwarder(long incarnation, ObjLongConsumer<ForwardedRequest> leaderSender) {
         this.lastCallId = incarnation;
         this.leaderSender = leaderSender;
     }

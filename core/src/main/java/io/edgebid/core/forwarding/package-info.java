@@ -1,2 +1,2 @@
 /** Carries client requests from any node to the site's leader. */
-package io.edgebid.core.gateway;
+package io.edgebid.core.forwarding;

@@ -1,4 +1,4 @@
-package io.edgebid.core.gateway;
+package io.edgebid.core.forwarding;
 
 import io.edgebid.core.model.Timing;
 import io.edgebid.core.proto.ClockReading;
@@ -14,7 +14,7 @@ public final class LeaderClock {
 
     /**
      * Returns the time on the leader's clock from which the request's {@code age_nanos} counts on. Empty if the request is
-     * dated on the clock of an earlier process: its gateway repeats it once it has a notice of this one.
+     * dated on the clock of an earlier process: its forwarder repeats it once it has a notice of this one.
      */
     public static OptionalLong findSentNanos(ForwardedRequest request, long incarnation, long arrivalNanos) {
         if (!request.hasEarliestSent()) {
@@ -24,7 +24,8 @@ public final class LeaderClock {
         if (earliest.getIncarnation() != incarnation) {
             return OptionalLong.empty();
         }
-        // No gateway forwards past ANSWER_DEADLINE, so a shorter delay expires nothing. It is mostly the bound's error.
+        // No forwarder forwards past ANSWER_DEADLINE, so a shorter delay expires nothing. It is mostly the bound's
+        // error.
         boolean delayed = arrivalNanos - earliest.getNanos() > Timing.REQUEST_TIMEOUT - Timing.ANSWER_DEADLINE;
         return OptionalLong.of(delayed ? earliest.getNanos() : arrivalNanos);
     }

@@ -1,4 +1,4 @@
-package io.edgebid.core.gateway;
+package io.edgebid.core.forwarding;
 
 import static io.edgebid.core.model.Timing.fromMillis;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -8,7 +8,7 @@ import io.edgebid.core.proto.ForwardedRequest;
 import io.edgebid.core.proto.LeaderNotice;
 import org.junit.jupiter.api.Test;
 
-/** The leader's clock is 50 s ahead of the gateway's. */
+/** The leader's clock is 50 s ahead of the forwarder's. */
 class LeaderClockTest {
     private static final long INCARNATION = 7;
 
