@@ -67,6 +67,8 @@ final class LogStore {
     private long entryBytes;
     private int slowSyncCount;
     private long lastSyncNanos;
+    private long lastSampleEndNanos;
+    private long lastAppendEndNanos;
     private long totalSyncNanos;
     private long failingUntilNanos = Long.MIN_VALUE;
     private long nextProbeNanos = Long.MIN_VALUE;
@@ -137,9 +139,9 @@ final class LogStore {
         writes.waitUntilDurable();
     }
 
-    /** As {@link #submitLog}, but entries that arrive during one append share the next. */
+    /** As {@link #submitLog}, but entries wait, and then share an append, while no append could start at once. */
     void startSaving(GroupId group, RaftLog log, Runnable onSaved) {
-        if (appends.isEmpty() || log.snapshotIndex() != snapshotIndex) {
+        if (appends.isEmpty() || writes.canStartAppend() || log.snapshotIndex() != snapshotIndex) {
             submitLog(group, log, onSaved);
         }
     }
@@ -166,7 +168,7 @@ final class LogStore {
             Append append = new Append(record, log.lastLogOrSnapshotIndex());
             appends.add(append);
             nextIndex = append.lastIndex + 1;
-            writes.submitWrite(() -> requireNonNull(current.get()).appendRecord(record), () -> {
+            writes.submitAppend(() -> requireNonNull(current.get()), record, () -> {
                 finishAppend(append);
                 loop.execute(onSaved);
             });
@@ -180,10 +182,17 @@ final class LogStore {
             savedIndex = append.lastIndex;
         }
         long syncNanos = writes.getElapsedNanos();
+        long nowNanos = loop.nanoTime();
+        totalSyncNanos += Math.min(syncNanos, nowNanos - lastAppendEndNanos);
+        lastAppendEndNanos = nowNanos;
+        // One stall delays every sync that overlaps it, and must count once.
+        if (nowNanos - syncNanos < lastSampleEndNanos && (syncNanos <= lastSyncNanos || slowSyncCount > 0)) {
+            return;
+        }
+        lastSampleEndNanos = nowNanos;
         boolean failing = Math.min(lastSyncNanos, syncNanos) > FAILING_SYNC_NANOS;
         failingUntilNanos = failing ? loop.nanoTime() + FAILING_DURATION_NANOS : Long.MIN_VALUE;
         recordSync(syncNanos);
-        totalSyncNanos += lastSyncNanos;
         slowSyncCount = lastSyncNanos > SLOW_SYNC_NANOS ? slowSyncCount + 1 : 0;
     }
 

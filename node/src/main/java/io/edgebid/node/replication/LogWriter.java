@@ -13,6 +13,8 @@ import java.util.Iterator;
  * follower's acknowledgements, and a leader's own share of a quorum. See journal/commit-path.md.
  */
 final class LogWriter {
+    private static final long MAX_SILENCE_NANOS = RaftScheduler.HEARTBEAT_PERIOD_NANOS / 2;
+
     private record Acknowledgement(Endpoint leader, RaftPacket.Builder packet) {}
 
     private final LocalNode local;
@@ -23,6 +25,11 @@ final class LogWriter {
     /** At most one for each unsaved entry. */
     private final Deque<Acknowledgement> acknowledgements = new ArrayDeque<>();
 
+    /** Of the latest response. */
+    private long sentNanos;
+
+    private long sentQuerySequence;
+
     LogWriter(LocalNode local, RaftMember member, RaftNodeImpl node) {
         this.local = local;
         this.member = member;
@@ -30,12 +37,12 @@ final class LogWriter {
         this.store = local.getStore();
     }
 
-    /** Never blocks, since any sync may stall. Entries that arrive during one share the next. */
+    /** Never blocks, since any sync may stall. */
     void startSaving() {
         member.runIfOpen(() -> store.startSaving(member.getGroup(), node.state().log(), this::handleSaved));
     }
 
-    /** Also takes the entries that would wait for the append in progress. */
+    /** Also takes the entries that would wait for one of the appends in progress. */
     void submitAllEntries() {
         member.runIfOpen(() -> store.submitLog(member.getGroup(), node.state().log(), this::handleSaved));
     }
@@ -48,6 +55,7 @@ final class LogWriter {
             return;
         }
         leader.flushTaskSubmitted(false);
+        member.getPipeline().sendUnsentRequests();
         if (store.getSavedIndex() > leader.flushedLogIndex()) {
             leader.flushedLogIndex(store.getSavedIndex());
             node.tryAdvanceCommitIndex();
@@ -65,8 +73,11 @@ final class LogWriter {
             sendPacket(leader, packet);
             return;
         }
-        if (!acknowledgements.isEmpty() && !store.isDiskStalled()) {
-            // The leader has repeated its request, and would step down after a silence as long as a slow sync.
+        // A leadership check needs no sync, and the leader would step down after a silence as long as a slow one.
+        if (!acknowledgements.isEmpty()
+                && !store.isDiskStalled()
+                && (packet.getQuerySequence() != sentQuerySequence
+                        || local.getLoop().nanoTime() - sentNanos >= MAX_SILENCE_NANOS)) {
             sendPacket(leader, packet.clone().setLogIndex(store.getSavedIndex()).clearFlowSequence());
         }
         // No lambda: this first runs in a burst, where linking one would stall the loop (journal/commit-path.md).
@@ -94,6 +105,8 @@ final class LogWriter {
     }
 
     private void sendPacket(Endpoint leader, RaftPacket.Builder packet) {
+        sentNanos = local.getLoop().nanoTime();
+        sentQuerySequence = packet.getQuerySequence();
         local.sendMessage(leader, ReplicationMessage.newBuilder().setRaft(packet));
     }
 }

@@ -54,6 +54,7 @@ final class RaftMember {
     private final RaftTransport transport;
     private final RaftNodeImpl node;
     private final LogWriter writer;
+    private final AppendPipeline pipeline;
     private final FastHeartbeats heartbeats;
     private final FailureDetector failureDetector;
     private final DuplicateAppendFilter appendFilter = new DuplicateAppendFilter();
@@ -91,6 +92,7 @@ final class RaftMember {
                 .setRaftNodeReportListener(this::handleReport)
                 .build();
         this.writer = new LogWriter(local, this, node);
+        this.pipeline = new AppendPipeline(node);
         this.heartbeats = new FastHeartbeats(local, this);
         this.failureDetector = new FailureDetector(local.getLoop(), scheduler, node);
     }
@@ -166,11 +168,7 @@ final class RaftMember {
     }
 
     private void deliverPacket(Endpoint sender, RaftPacket packet) {
-        RaftTransport.deliverPacket(
-                node,
-                sender,
-                transport.matchRepeatedRequest(sender, packet),
-                local.getLoop().nanoTime());
+        transport.deliverPacket(node, sender, packet);
     }
 
     void appendEntry(ByteString entry, Runnable onCommitted) {
@@ -207,6 +205,10 @@ final class RaftMember {
                     }
                 }
             });
+            if (isRaftLeader()) {
+                // It runs after the requests that are already queued, so they share a message and a sync.
+                node.submitLeaderFlushTask(getState().leaderState());
+            }
         });
     }
 
@@ -434,6 +436,10 @@ final class RaftMember {
 
     LogWriter getWriter() {
         return writer;
+    }
+
+    AppendPipeline getPipeline() {
+        return pipeline;
     }
 
     FastHeartbeats getHeartbeats() {

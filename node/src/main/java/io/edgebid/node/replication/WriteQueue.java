@@ -1,66 +1,87 @@
 package io.edgebid.node.replication;
 
+import com.google.protobuf.MessageLite;
 import io.edgebid.node.platform.Disk;
 import io.edgebid.node.platform.EventLoop;
+import io.edgebid.node.storage.WriteAheadLog;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Queue;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Performs a node's replication writes in order, beside the event loop, since any of them may stall. A caller that acts as
+ * Performs a node's replication writes in order, beside the event loop, since any of them may stall. Only the syncs
+ * of consecutive appends overlap. A caller that acts as
  * if a write were already durable calls {@link #holdEffects}: to other nodes, this one is then blocked until it is.
  */
 final class WriteQueue {
     /** The oldest is dropped beyond this, like a lost message. */
     private static final int MAX_HELD_EFFECT_COUNT = 64;
 
+    /** Each blocks a thread. A follower with a disk like its leader's never has more. */
+    private static final int MAX_OVERLAPPING_SYNC_COUNT = ReplicatedLog.MAX_IN_FLIGHT_COUNT;
+
     interface Action {
         void run() throws IOException;
     }
 
-    private static final class Write {
-        final Action action;
-        final Runnable onDurable;
-        final Queue<Runnable> heldEffects = new ArrayDeque<>();
+    /** An action that runs at most once, on whichever thread first needs it. */
+    private static final class Step {
+        private final Action action;
         private boolean attempted;
-        private boolean durable;
+        private boolean succeeded;
         private @Nullable IOException failure;
 
-        Write(Action action, Runnable onDurable) {
+        Step(Action action) {
             this.action = action;
-            this.onDurable = onDurable;
         }
 
-        /** Runs the action unless an earlier call has tried to. Callable from any thread. */
-        synchronized void runOnce() {
+        synchronized void tryOnce() {
             if (!attempted) {
                 attempted = true;
                 try {
                     action.run();
-                    durable = true;
+                    succeeded = true;
                 } catch (IOException e) {
                     failure = e;
                 }
             }
         }
 
-        synchronized void waitUntilDurable() throws IOException {
-            runOnce();
-            if (!durable) {
+        synchronized void waitUntilSucceeded() throws IOException {
+            tryOnce();
+            if (!succeeded) {
                 throw failure != null ? failure : new IOException("the write ended with an unchecked exception");
             }
         }
     }
 
+    private static final class Write {
+        final Step whole;
+        /** For an append: the part that must precede the next append, which is all but the sync. */
+        final @Nullable Step orderedPart;
+
+        final Runnable onDurable;
+        final Queue<Runnable> heldEffects = new ArrayDeque<>();
+        long startNanos;
+        boolean ended;
+
+        Write(Step whole, @Nullable Step orderedPart, Runnable onDurable) {
+            this.whole = whole;
+            this.orderedPart = orderedPart;
+            this.onDurable = onDurable;
+        }
+    }
+
     private final Disk disk;
     private final EventLoop loop;
-    /** The first is in progress. */
-    private final Deque<Write> writes = new ArrayDeque<>();
+    /** One write, or only appends. */
+    private final Deque<Write> startedWrites = new ArrayDeque<>();
 
+    private final Deque<Write> waitingWrites = new ArrayDeque<>();
     private @Nullable Write barrier;
-    private long startNanos;
 
     WriteQueue(Disk disk, EventLoop loop) {
         this.disk = disk;
@@ -69,19 +90,64 @@ final class WriteQueue {
 
     /** {@code onDurable} runs on the event loop, and must submit no write. */
     void submitWrite(Action action, Runnable onDurable) {
-        writes.add(new Write(action, onDurable));
-        if (writes.size() == 1) {
-            startFirstWrite();
+        waitingWrites.add(new Write(new Step(action), null, onDurable));
+        startWrites();
+    }
+
+    /** As {@link #submitWrite}, but starts during the syncs of earlier appends. {@code file} is called by the writing thread. */
+    void submitAppend(Supplier<WriteAheadLog> file, MessageLite record, Runnable onDurable) {
+        Append append = new Append(file, record, findLastWrite());
+        waitingWrites.add(new Write(new Step(append::writeAndSync), append.orderedPart, onDurable));
+        startWrites();
+    }
+
+    private static final class Append {
+        final Step orderedPart = new Step(this::writeRecord);
+        private final Supplier<WriteAheadLog> file;
+        private final MessageLite record;
+        /** Cleared after use, since each would keep all earlier ones in memory. */
+        private @Nullable Step previousPart;
+
+        Append(Supplier<WriteAheadLog> file, MessageLite record, @Nullable Write previous) {
+            this.file = file;
+            this.record = record;
+            this.previousPart = previous == null ? null : previous.orderedPart;
         }
+
+        private void writeRecord() throws IOException {
+            if (previousPart != null) {
+                previousPart.waitUntilSucceeded();
+                previousPart = null;
+            }
+            file.get().writeRecord(record);
+        }
+
+        void writeAndSync() throws IOException {
+            orderedPart.waitUntilSucceeded();
+            file.get().syncRecords();
+        }
+    }
+
+    /** Returns whether an append would start at once. */
+    boolean canStartAppend() {
+        return waitingWrites.isEmpty() && (startedWrites.isEmpty() || canOverlap());
+    }
+
+    private boolean canOverlap() {
+        return startedWrites.size() < MAX_OVERLAPPING_SYNC_COUNT && startedWrites.getLast().orderedPart != null;
+    }
+
+    private @Nullable Write findLastWrite() {
+        return waitingWrites.isEmpty() ? startedWrites.peekLast() : waitingWrites.getLast();
     }
 
     /** Makes later calls of {@link #runEffect} wait for the writes submitted so far. */
     void holdEffects() {
-        barrier = writes.peekLast();
+        barrier = findLastWrite();
     }
 
     boolean isEmpty() {
-        return writes.isEmpty();
+        return findLastWrite() == null;
     }
 
     boolean isHoldingEffects() {
@@ -102,39 +168,50 @@ final class WriteQueue {
 
     /** Blocks the event loop, which performs the writes that have not begun. */
     void waitUntilDurable() {
-        while (!writes.isEmpty()) {
+        while (!isEmpty()) {
+            if (startedWrites.isEmpty()) {
+                var _ = takeWaitingWrite();
+            }
             finishFirstWrite();
         }
     }
 
-    /** Returns how long the write in progress has taken, or 0 if there is none. Inside its callback, it still is. */
+    /** Returns how long the oldest write in progress has taken, or 0 if there is none. Inside its callback, it still is. */
     long getElapsedNanos() {
-        return writes.isEmpty() ? 0 : loop.nanoTime() - startNanos;
+        return startedWrites.isEmpty() ? 0 : loop.nanoTime() - startedWrites.getFirst().startNanos;
     }
 
-    private void startFirstWrite() {
-        Write write = writes.getFirst();
-        startNanos = loop.nanoTime();
-        loop.executeLogWrite(write::runOnce, () -> {
-            if (write.equals(writes.peekFirst())) {
-                finishFirstWrite();
-                if (!writes.isEmpty()) {
-                    startFirstWrite();
+    private void startWrites() {
+        while (!waitingWrites.isEmpty()
+                && (startedWrites.isEmpty() || (waitingWrites.getFirst().orderedPart != null && canOverlap()))) {
+            Write write = takeWaitingWrite();
+            loop.executeLogWrite(write.whole::tryOnce, () -> {
+                write.ended = true;
+                // In order, since the kernel reports a failed write to only one of the syncs that cover it.
+                while (!startedWrites.isEmpty() && startedWrites.getFirst().ended) {
+                    finishFirstWrite();
                 }
-            }
-        });
+                startWrites();
+            });
+        }
+    }
+
+    private Write takeWaitingWrite() {
+        Write write = waitingWrites.removeFirst();
+        write.startNanos = loop.nanoTime();
+        startedWrites.add(write);
+        return write;
     }
 
     private void finishFirstWrite() {
-        Write write = writes.getFirst();
+        Write write = startedWrites.getFirst();
         try {
-            write.waitUntilDurable();
+            write.whole.waitUntilSucceeded();
         } catch (IOException e) {
             throw LogStore.describeFailure(disk, "write", e);
         }
         write.onDurable.run();
-        writes.removeFirst();
-        startNanos = loop.nanoTime();
+        startedWrites.removeFirst();
         if (write.equals(barrier)) {
             barrier = null;
         }

@@ -10,6 +10,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import java.util.zip.CRC32C;
 
@@ -18,20 +19,21 @@ import java.util.zip.CRC32C;
  *
  * <p>Header fields are 32 bits, big-endian, and checksums are CRC-32C. The file header has {@code EBWL}, the version,
  * the count of initial records and the checksum of those 12 bytes. A record has its length including its header, the
- * checksum of its payload, the checksum of those 8 bytes XOR the file offset, and the payload.
+ * checksum of its payload, the offset up to which the file was durable before its write, the checksum of those 12 bytes
+ * XOR the file offset, and the payload. Versions 1 and 2 lack the durable offset, which there is the record's own.
  *
  * <p>A new file is synced as {@code NAME.tmp} and renamed. An append is one write and one {@code fdatasync} into zeroed
- * space. An invalid record is a torn write, and is dropped, only if it was appended, no record follows it, and it is
- * cut short, ends in a zero byte or has a zeroed sector. Anything else is corruption.
+ * space, and the syncs of appends may overlap. An invalid record is a torn write, and is dropped with all that follows,
+ * only if it was appended, no later record says that it was durable, and it is cut short, ends in a zero byte or has a
+ * zeroed sector. Anything else is corruption.
  */
 public final class WriteAheadLog implements AutoCloseable {
     private static final int MAGIC = 0x4542574c; // "EBWL"
-    /** Has the layout of version 1. A release that reads only that one would misread the ledger, and now refuses it. */
-    private static final int VERSION = 2;
-
+    private static final int VERSION = 3;
     private static final int MIN_VERSION = 1;
     private static final int FILE_HEADER_BYTES = 16;
-    private static final int RECORD_HEADER_BYTES = 12;
+    private static final int RECORD_HEADER_BYTES = 16;
+    private static final int VERSION_2_RECORD_HEADER_BYTES = 12;
     private static final int SECTOR_BYTES = 512;
     private static final int MIN_PREALLOCATION_BYTES = 8 * 1024;
     private static final int MAX_PREALLOCATION_BYTES = 1024 * 1024;
@@ -40,7 +42,10 @@ public final class WriteAheadLog implements AutoCloseable {
     private static final int MAX_UNSYNCED_BYTES = 4 << 20;
 
     private final Disk.File file;
-    private long endOffset = FILE_HEADER_BYTES;
+    private final AtomicLong durableOffset = new AtomicLong();
+    /** Volatile, since a sync reads it beside a later write. */
+    private volatile long endOffset = FILE_HEADER_BYTES;
+
     private long fileSize;
 
     private WriteAheadLog(Disk.File file) {
@@ -90,29 +95,47 @@ public final class WriteAheadLog implements AutoCloseable {
                 file.sync();
                 syncedOffset = endOffset;
             }
-            writeRecord(records.next(), 0);
+            // No reader sees the file before all of them are durable.
+            writeRecord(records.next(), endOffset, 0);
         }
-        file.sync();
+        syncRecords();
     }
 
     /** Appends durably, with one write and one sync. After an exception the log must not be used again. */
     public void appendRecord(MessageLite record) throws IOException {
-        // A sync that changes no file size needs no file system journal commit.
-        boolean fits = endOffset + RECORD_HEADER_BYTES + record.getSerializedSize() <= fileSize;
-        writeRecord(record, fits ? 0 : Math.clamp(endOffset, MIN_PREALLOCATION_BYTES, MAX_PREALLOCATION_BYTES));
-        file.sync();
+        writeRecord(record);
+        syncRecords();
     }
 
-    private void writeRecord(MessageLite record, int paddingBytes) throws IOException {
+    /** The write of an append. Calls must not overlap each other, but may overlap {@link #syncRecords}. */
+    public void writeRecord(MessageLite record) throws IOException {
+        // A sync that changes no file size needs no file system journal commit.
+        boolean fits = endOffset + RECORD_HEADER_BYTES + record.getSerializedSize() <= fileSize;
+        writeRecord(
+                record,
+                durableOffset.get(),
+                fits ? 0 : Math.clamp(endOffset, MIN_PREALLOCATION_BYTES, MAX_PREALLOCATION_BYTES));
+    }
+
+    /** Makes the records durable whose writes have returned. Calls may overlap. */
+    public void syncRecords() throws IOException {
+        long writtenOffset = endOffset;
+        file.sync();
+        durableOffset.accumulateAndGet(writtenOffset, Math::max);
+    }
+
+    private void writeRecord(MessageLite record, long knownDurableOffset, int paddingBytes) throws IOException {
+        long offset = endOffset;
         int length = record.getSerializedSize();
         byte[] data = new byte[RECORD_HEADER_BYTES + length + paddingBytes];
         record.writeTo(CodedOutputStream.newInstance(data, RECORD_HEADER_BYTES, length));
         ByteBuffer buffer = ByteBuffer.wrap(data);
         buffer.putInt(RECORD_HEADER_BYTES + length).putInt(computeChecksum(buffer, RECORD_HEADER_BYTES, length));
-        buffer.putInt(computeChecksum(buffer, 0, buffer.position()) ^ (int) endOffset);
-        file.write(endOffset, data);
-        fileSize = Math.max(fileSize, endOffset + data.length);
-        endOffset += RECORD_HEADER_BYTES + length;
+        buffer.putInt((int) knownDurableOffset);
+        buffer.putInt(computeChecksum(buffer, 0, buffer.position()) ^ (int) offset);
+        file.write(offset, data);
+        fileSize = Math.max(fileSize, offset + data.length);
+        endOffset = offset + RECORD_HEADER_BYTES + length;
     }
 
     public long getSizeBytes() {
@@ -125,7 +148,7 @@ public final class WriteAheadLog implements AutoCloseable {
     }
 
     /**
-     * Returns the records of the file {@code name}, without a torn last append, or none if the file does not exist.
+     * Returns the records of the file {@code name}, without torn appends at its end, or none if the file does not exist.
      *
      * @throws IOException also if the file is corrupt or has an unknown version
      */
@@ -153,49 +176,59 @@ public final class WriteAheadLog implements AutoCloseable {
         if (data.getInt(12) != computeChecksum(data, 0, 12)) {
             throw createCorruptionError(name, 0);
         }
-        List<ByteString> records = new ArrayList<>();
-        int offset = FILE_HEADER_BYTES;
-        while (hasRecordHeader(data, offset)) {
-            int start = offset + RECORD_HEADER_BYTES;
-            int length = data.getInt(offset) - RECORD_HEADER_BYTES;
-            if (length > data.limit() - start || data.getInt(offset + 4) != computeChecksum(data, start, length)) {
-                break;
-            }
-            records.add(UnsafeByteOperations.unsafeWrap(data.slice(start, length)));
-            offset = start + length;
-        }
-        if (records.size() < data.getInt(8) || !isIncomplete(data, offset) || hasLaterRecord(data, offset)) {
-            throw createCorruptionError(name, offset);
-        }
-        return records;
+        return new RecordReader(data, version == VERSION ? RECORD_HEADER_BYTES : VERSION_2_RECORD_HEADER_BYTES)
+                .readRecords(name);
     }
 
-    /** An interrupted append leaves the record cut short, or zeros at its end or in all of its part of a sector. */
-    private static boolean isIncomplete(ByteBuffer data, int offset) {
-        int length = hasRecordHeader(data, offset) ? data.getInt(offset) : RECORD_HEADER_BYTES;
-        int end = offset + length;
-        if (length > data.limit() - offset || data.get(end - 1) == 0) {
-            return true;
+    private record RecordReader(ByteBuffer data, int headerBytes) {
+        List<ByteString> readRecords(String name) throws IOException {
+            List<ByteString> records = new ArrayList<>();
+            int offset = FILE_HEADER_BYTES;
+            while (hasHeader(offset)) {
+                int start = offset + headerBytes;
+                int length = data.getInt(offset) - headerBytes;
+                if (length > data.limit() - start || data.getInt(offset + 4) != computeChecksum(data, start, length)) {
+                    break;
+                }
+                records.add(UnsafeByteOperations.unsafeWrap(data.slice(start, length)));
+                offset = start + length;
+            }
+            if (records.size() < data.getInt(8) || !isIncomplete(offset) || wasDurable(offset)) {
+                throw createCorruptionError(name, offset);
+            }
+            return records;
         }
-        for (int sector = offset - offset % SECTOR_BYTES; sector < end; sector += SECTOR_BYTES) {
-            if (IntStream.range(Math.max(offset, sector), Math.min(end, sector + SECTOR_BYTES))
-                    .allMatch(index -> data.get(index) == 0)) {
+
+        /** An interrupted append leaves the record cut short, or zeros at its end or in all of its part of a sector. */
+        private boolean isIncomplete(int offset) {
+            int length = hasHeader(offset) ? data.getInt(offset) : headerBytes;
+            int end = offset + length;
+            if (length > data.limit() - offset || data.get(end - 1) == 0) {
                 return true;
             }
+            for (int sector = offset - offset % SECTOR_BYTES; sector < end; sector += SECTOR_BYTES) {
+                if (IntStream.range(Math.max(offset, sector), Math.min(end, sector + SECTOR_BYTES))
+                        .allMatch(index -> data.get(index) == 0)) {
+                    return true;
+                }
+            }
+            return false;
         }
-        return false;
-    }
 
-    /** An append starts after the previous sync, so a later record proves that this one was once complete. */
-    private static boolean hasLaterRecord(ByteBuffer data, int offset) {
-        int start = offset + (hasRecordHeader(data, offset) ? Math.min(data.getInt(offset), data.limit() - offset) : 1);
-        return IntStream.range(start, data.limit()).anyMatch(laterOffset -> hasRecordHeader(data, laterOffset));
-    }
+        /** Returns whether a later record proves that the one at {@code offset} was once complete. */
+        private boolean wasDurable(int offset) {
+            int start = offset + (hasHeader(offset) ? Math.min(data.getInt(offset), data.limit() - offset) : 1);
+            return IntStream.range(start, data.limit())
+                    .anyMatch(later -> hasHeader(later)
+                            && (headerBytes == VERSION_2_RECORD_HEADER_BYTES || data.getInt(later + 8) > offset));
+        }
 
-    private static boolean hasRecordHeader(ByteBuffer data, int offset) {
-        return offset <= data.limit() - RECORD_HEADER_BYTES
-                && data.getInt(offset) >= RECORD_HEADER_BYTES
-                && data.getInt(offset + 8) == (computeChecksum(data, offset, 8) ^ offset);
+        private boolean hasHeader(int offset) {
+            int checkedBytes = headerBytes - Integer.BYTES;
+            return offset <= data.limit() - headerBytes
+                    && data.getInt(offset) >= headerBytes
+                    && data.getInt(offset + checkedBytes) == (computeChecksum(data, offset, checkedBytes) ^ offset);
+        }
     }
 
     private static int computeChecksum(ByteBuffer data, int offset, int length) {

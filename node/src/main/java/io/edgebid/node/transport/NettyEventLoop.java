@@ -25,7 +25,6 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.SynchronousQueue;
 import java.util.concurrent.ThreadPoolExecutor;
@@ -56,8 +55,15 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
             new SynchronousQueue<>(),
             new DefaultThreadFactory("background", /* daemon= */ true));
 
-    private final ExecutorService logExecutor =
-            Executors.newSingleThreadExecutor(new DefaultThreadFactory("log-sync", /* daemon= */ true));
+    /** The log limits how many of its syncs overlap. One thread stays, so that a commit after a pause need not start one. */
+    private final ExecutorService logExecutor = new ThreadPoolExecutor(
+            1,
+            Integer.MAX_VALUE,
+            BACKGROUND_IDLE_TIMEOUT_SECONDS,
+            TimeUnit.SECONDS,
+            new SynchronousQueue<>(),
+            new DefaultThreadFactory("log-sync", /* daemon= */ true));
+
     private final List<Channel> listeners = new CopyOnWriteArrayList<>();
     private final boolean usesEpoll = Epoll.isAvailable();
     private final BootClock clock = BootClock.createSystemClock();

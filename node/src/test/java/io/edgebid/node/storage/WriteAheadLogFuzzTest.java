@@ -87,15 +87,15 @@ class WriteAheadLogFuzzTest {
     private static void replaceLength(byte[] content, int recordOffset, int length) {
         ByteBuffer buffer = ByteBuffer.wrap(content).putInt(recordOffset, length);
         CRC32C checksum = new CRC32C();
-        checksum.update(content, recordOffset, 8);
-        buffer.putInt(recordOffset + 8, (int) checksum.getValue() ^ recordOffset);
+        checksum.update(content, recordOffset, 12);
+        buffer.putInt(recordOffset + 12, (int) checksum.getValue() ^ recordOffset);
     }
 
     private static int computeOffset(List<ByteString> records, int index) {
         return 16
                 + records.stream()
                         .limit(index)
-                        .mapToInt(record -> 12 + record.size())
+                        .mapToInt(record -> 16 + record.size())
                         .sum();
     }
 }

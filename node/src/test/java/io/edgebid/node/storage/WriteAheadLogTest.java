@@ -75,7 +75,7 @@ class WriteAheadLogTest {
     @Test
     void dropsLastAppendTornAtAnyByte() throws IOException {
         byte[] content = createContent();
-        int recordBytes = 12 + StringValue.of(LONG_VALUE).getSerializedSize();
+        int recordBytes = 16 + StringValue.of(LONG_VALUE).getSerializedSize();
         for (int size = content.length - recordBytes; size < content.length; size++) {
             byte[] truncated = Arrays.copyOf(content, size);
             assertThat(readValues(truncated)).containsExactly("a", "b");
@@ -97,13 +97,35 @@ class WriteAheadLogTest {
     @Test
     void rejectsZeroedRecordBeforeLaterRecord() throws IOException {
         byte[] content = createContent();
-        Arrays.fill(content, 31, 46, (byte) 0);
-        assertThatThrownBy(() -> readValues(content)).hasMessage("file 'log' is corrupt at offset 31");
+        Arrays.fill(content, 35, 54, (byte) 0);
+        assertThatThrownBy(() -> readValues(content)).hasMessage("file 'log' is corrupt at offset 35");
+    }
+
+    @Test
+    void keepsAPrefixOfOverlappingAppendsAfterPowerLoss() throws IOException {
+        Set<Integer> recoveredCounts = new HashSet<>();
+        for (int seed = 0; seed < 2000; seed++) {
+            SplittableRandom random = new SplittableRandom(seed);
+            List<String> values = new ArrayList<>(List.of("synced"));
+            WriteAheadLog log = replaceFile(disk);
+            log.appendRecord(StringValue.of(values.getFirst()));
+            for (int index = 0; index < 3; index++) {
+                values.add("x".repeat(random.nextInt(1 << random.nextInt(14))));
+                log.writeRecord(StringValue.of(values.getLast()));
+            }
+
+            disk.tearUnsyncedWrites(random);
+
+            List<String> read = readValues(disk);
+            assertThat(read).as("seed %d", seed).isNotEmpty().isEqualTo(values.subList(0, read.size()));
+            recoveredCounts.add(read.size());
+        }
+        assertThat(recoveredCounts).containsExactlyInAnyOrder(1, 2, 3, 4);
     }
 
     @Test
     void rejectsTruncatedInitialRecord() throws IOException {
-        byte[] content = Arrays.copyOf(createContent(), 30);
+        byte[] content = Arrays.copyOf(createContent(), 34);
         assertThatThrownBy(() -> readValues(content)).hasMessage("file 'log' is corrupt at offset 16");
     }
 
@@ -111,10 +133,10 @@ class WriteAheadLogTest {
     void rejectsUnknownVersion() throws IOException {
         byte[] content = createContent();
         assertThat(content[7])
-                .as("version, which release 0.1.0 must not accept")
-                .isEqualTo((byte) 2);
-        content[7] = 3;
-        assertThatThrownBy(() -> readValues(content)).hasMessage("file 'log' has format version 3, expected 1 to 2");
+                .as("version, which release 0.5.0 must not accept")
+                .isEqualTo((byte) 3);
+        content[7] = 4;
+        assertThatThrownBy(() -> readValues(content)).hasMessage("file 'log' has format version 4, expected 1 to 3");
     }
 
     @Test
