@@ -24,9 +24,6 @@ import org.slf4j.LoggerFactory;
 final class LeaderRuntime {
     private static final Logger LOGGER = LoggerFactory.getLogger(LeaderRuntime.class);
 
-    /** While this many outputs are committing, further decisions accumulate into the next one: group commit. */
-    private static final int MAX_COMMITTING_COUNT = 2;
-
     /** Records that no message waits for, such as a task's readiness, share the next commit if one comes this soon. */
     private static final long MAX_DEFERRAL = Timing.fromMillis(120);
 
@@ -120,7 +117,8 @@ final class LeaderRuntime {
         controller.endBatch(loop.nanoTime());
         long commitNanos = computeCommitNanos();
         boolean deferred = loop.nanoTime() < commitNanos;
-        Output output = !deferred && inFlightCount < MAX_COMMITTING_COUNT ? controller.takeOutput() : null;
+        // While the log is full, further decisions accumulate into one output.
+        Output output = !deferred && inFlightCount < ReplicatedLog.MAX_IN_FLIGHT_COUNT ? controller.takeOutput() : null;
         if (output != null) {
             deferralEndNanos = Long.MAX_VALUE;
             enqueue(output);
