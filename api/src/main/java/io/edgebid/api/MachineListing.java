@@ -36,12 +36,23 @@ public record MachineListing(List<Machine> machines) {
      * @param memoryMib what it occupies while no task uses it
      * @param loaded false while it loads
      * @param devices null if it serves the whole machine
+     * @param load null unless it is measured
      */
     public record Model(
             String model,
             int memoryMib,
             boolean loaded,
-            @Nullable List<String> devices) {}
+            @Nullable List<String> devices,
+            @Nullable Load load) {}
+
+    /**
+     * A model server's measured load.
+     *
+     * @param overloaded its devices take no task
+     * @param taskLimit null unless an overload has limited its tasks
+     */
+    public record Load(
+            double value, boolean overloaded, @Nullable Integer taskLimit) {}
 
     /** One device of a machine that lists them. A task on several devices leaves no slot of them free. */
     public record Device(String id, int slots, long freeSlots, boolean quarantined) {}

@@ -346,7 +346,7 @@ class BrowserTest {
                 .setLastFailure("exit 1")
                 .setCheckpointError("too large")
                 .build());
-        List<MachineListing.Model> models = List.of(new MachineListing.Model("detector", 10, true, null));
+        List<MachineListing.Model> models = List.of(new MachineListing.Model("detector", 10, true, null, null));
         site.setBody(
                 "/v1/machines",
                 new MachineListing(List.of(

@@ -147,7 +147,7 @@ class CounterExampleTest {
 
     private static ProcessExecutorConfig.Model createModel(String... command) {
         return new ProcessExecutorConfig.Model(
-                List.of(command), null, null, null, null, null, null, null, null, null, null);
+                List.of(command), null, null, null, null, null, null, null, null, null, null, null);
     }
 
     private PlacementAnswer submitTask(String id, String model) {

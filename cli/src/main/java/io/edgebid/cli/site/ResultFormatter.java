@@ -225,9 +225,19 @@ final class ResultFormatter {
                 Objects.requireNonNullElse(machine.models(), List.<MachineListing.Model>of())) {
             models.add(model.model()
                     + (model.devices() == null ? "" : " on " + String.join("+", model.devices()))
-                    + (model.loaded() ? "" : " (loading)"));
+                    + (model.loaded() ? "" : " (loading)")
+                    + (model.load() == null ? "" : formatLoad(model.load())));
         }
         return models.toString();
+    }
+
+    private static String formatLoad(MachineListing.Load load) {
+        return String.format(
+                Locale.ROOT,
+                " (load %.2f%s%s)",
+                load.value(),
+                load.overloaded() ? "; overloaded" : "",
+                load.taskLimit() == null ? "" : "; task limit " + load.taskLimit());
     }
 
     private static String formatQuarantine(MachineListing.Machine machine) {

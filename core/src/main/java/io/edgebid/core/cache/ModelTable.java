@@ -19,10 +19,12 @@ import io.edgebid.core.proto.TaskKind;
 import io.edgebid.core.proto.TaskSpec;
 import io.edgebid.core.proto.WorkerReport;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** What the site's machines have loaded: their reports, and the instructions since. Nothing here is durable. */
@@ -33,6 +35,13 @@ public final class ModelTable {
     private final ModelDemand demand;
     private final List<MachineState> machines = new ArrayList<>();
     private long changeCount;
+
+    /** The most tasks that one model server's measured load allows. */
+    public record TaskLimit(int machine, String model, List<String> deviceIds, int taskCount) {
+        public boolean appliesTo(ReservationOrBuilder reservation) {
+            return reservation.getSpec().getModel().equals(model) && deviceIds.equals(reservation.getDeviceIdsList());
+        }
+    }
 
     private static final class MachineState {
         final List<ModelCopy> copies = new ArrayList<>();
@@ -100,18 +109,62 @@ public final class ModelTable {
                 loadNanos);
     }
 
+    /**
+     * Returns how many more tasks of the model the measured loads on these devices allow, beside the {@code taskCount} that
+     * its server has. An overloaded server closes its devices to every model.
+     */
+    public int countLoadRoom(int machine, String model, List<String> deviceIds, int taskCount) {
+        int limit = Integer.MAX_VALUE;
+        for (ModelCopy copy : viewCopies(machine)) {
+            if (copy.isOverloaded()
+                    && (copy.servesDevices(deviceIds) || !Collections.disjoint(copy.deviceIds(), deviceIds))) {
+                return 0;
+            }
+            limit = copy.serves(model, deviceIds) ? copy.getTaskLimit() : limit;
+        }
+        return Math.max(0, limit - taskCount);
+    }
+
+    public List<TaskLimit> listExceededLimits() {
+        List<TaskLimit> limits = new ArrayList<>();
+        for (int machine = 0; machine < machines.size(); machine++) {
+            for (ModelCopy copy : viewCopies(machine)) {
+                ModelServerLimits server =
+                        copy.load() == null ? null : workers.getCapabilities().findModelServer(machine, copy.model());
+                if (server != null
+                        && workers.isAvailable(machine)
+                        && capacity.getDeviceUsage(machine).countServerTasks(server, copy.deviceIds())
+                                > copy.getTaskLimit()) {
+                    limits.add(new TaskLimit(machine, copy.model(), copy.deviceIds(), copy.getTaskLimit()));
+                }
+            }
+        }
+        return limits;
+    }
+
+    public int countOverloadedServers() {
+        return (int) IntStream.range(0, machines.size())
+                .filter(workers::isAvailable)
+                .mapToLong(machine -> viewCopies(machine).stream()
+                        .filter(ModelCopy::isOverloaded)
+                        .count())
+                .sum();
+    }
+
     /** Lists a machine's models, with the time that each still needs to load. */
     public List<ModelStatus> describeMachine(int machine) {
         return !workers.isAvailable(machine)
                 ? List.of()
-                : machines.get(machine).copies.stream()
-                        .map(copy -> ModelStatus.newBuilder()
-                                .setModel(copy.model())
-                                .addAllDeviceIds(copy.deviceIds())
-                                .setMemoryMib(copy.memoryMib())
-                                .setRemainingNanos(estimateRemainingNanos(copy))
-                                .build())
-                        .toList();
+                : viewCopies(machine).stream().map(this::describeCopy).toList();
+    }
+
+    private ModelStatus describeCopy(ModelCopy copy) {
+        ModelStatus.Builder status = ModelStatus.newBuilder()
+                .setModel(copy.model())
+                .addAllDeviceIds(copy.deviceIds())
+                .setMemoryMib(copy.memoryMib())
+                .setRemainingNanos(estimateRemainingNanos(copy));
+        return (copy.load() == null ? status : status.setLoad(copy.load())).build();
     }
 
     /** Adds how many more tasks of each model the machines that have loaded it can take. */
@@ -181,7 +234,8 @@ public final class ModelTable {
                 workers.getCapabilities().runsProcesses(machine),
                 memoryMib,
                 false,
-                context.getNowNanos() + model.estimateLoadNanos());
+                context.getNowNanos() + model.estimateLoadNanos(),
+                null);
         machines.get(machine).copies.add(copy);
         sendInstruction(machine, copy, ModelInstruction.newBuilder().setLoad(model.spec));
         return copy;
@@ -220,7 +274,9 @@ public final class ModelTable {
         if (!usage.listChoices(slotCount, _ -> true).contains(deviceIds)) {
             return 0;
         }
-        long room = Math.max(0, server.getMaxTasks() - usage.countServerTasks(server, deviceIds));
+        int taskCount = usage.countServerTasks(server, deviceIds);
+        long room = Math.clamp(
+                server.getMaxTasks() - (long) taskCount, 0, countLoadRoom(machine, model, deviceIds, taskCount));
         return deviceIds.isEmpty()
                 ? room
                 : Math.min(

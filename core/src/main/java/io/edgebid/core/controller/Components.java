@@ -37,6 +37,7 @@ import io.edgebid.core.policy.Departures;
 import io.edgebid.core.policy.Drainer;
 import io.edgebid.core.policy.Evacuator;
 import io.edgebid.core.policy.Evictions;
+import io.edgebid.core.policy.LoadShedder;
 import io.edgebid.core.policy.MoveScheduler;
 import io.edgebid.core.policy.ReturnPlanner;
 import io.edgebid.core.policy.Shedder;
@@ -77,6 +78,7 @@ final class Components {
     final ReleaseRelay releaseRelay;
     final Evictions evictions;
     final Shedder shedder;
+    final LoadShedder loadShedder;
     final CapacityReclaimer reclaimer;
     final ReturnPlanner returns;
     final Departures departures;
@@ -125,6 +127,7 @@ final class Components {
         scheduler = new MoveScheduler(context, peers, workers, capacity, origin, claimSender);
         evictions = new Evictions(context, peers, scheduler, supervisor);
         shedder = new Shedder(context, capacity, origin, evictions, supervisor);
+        loadShedder = new LoadShedder(context, models, evictions, supervisor);
         reclaimer = new CapacityReclaimer(context, capacity, claims, origin, evictions);
         returns = new ReturnPlanner(context, capacity, shedding, origin, scheduler);
         departures = new Departures(context, supervisor);

@@ -300,6 +300,7 @@ public final class SiteController {
         components.evacuator.tick(dispatcher::endTransaction);
         components.drainer.tick(dispatcher::endTransaction);
         components.shedder.tick(dispatcher::endTransaction);
+        components.loadShedder.tick(dispatcher::endTransaction);
         components.returns.tick(dispatcher::endTransaction);
         components.claims.expireClaims();
         components.prober.tick();

@@ -146,6 +146,7 @@ record SiteViews(LeaderContext context, Components components, Quorum quorum) {
                         .setQuarantinedSlotCount(capacity.listMachineHealth().stream()
                                 .mapToInt(health -> listQuarantinedSlots(health).size())
                                 .sum())
+                        .setOverloadedServerCount(components.models.countOverloadedServers())
                         .putAllWarmRoom(components.models.listWarmRoom())
                         .setDrainState(describeDrain(capacity.getDrainState()))
                         .setShedding(components.shedding.isShedding()))

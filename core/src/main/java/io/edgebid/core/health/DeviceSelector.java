@@ -31,6 +31,7 @@ public final class DeviceSelector {
             DeclineReason.DECLINE_REASON_ACCELERATOR_SLOTS,
             DeclineReason.DECLINE_REASON_MEMORY,
             DeclineReason.DECLINE_REASON_TASK_LIMIT,
+            DeclineReason.DECLINE_REASON_LOAD,
             DeclineReason.DECLINE_REASON_HELD);
 
     private final LeaderContext context;
@@ -118,6 +119,11 @@ public final class DeviceSelector {
         return isConstrained(machine, spec) && createCandidate(machine, spec).isServerFull(deviceIds);
     }
 
+    /** Returns whether the measured loads on these devices allow the task. */
+    boolean fitsLoad(int machine, TaskSpec spec, List<String> deviceIds) {
+        return createCandidate(machine, spec).fitsLoad(deviceIds);
+    }
+
     /** Returns whether a task that fits the machine's totals also fits its devices and servers. */
     boolean fitsMachine(int machine, TaskSpec spec) {
         return fitsMachine(machine, spec, List.of());
@@ -155,7 +161,9 @@ public final class DeviceSelector {
             return DeclineReason.DECLINE_REASON_ACCELERATOR_SLOTS;
         }
         if (choices.stream().anyMatch(candidate::fitsServer)) {
-            return DeclineReason.DECLINE_REASON_HELD;
+            return choices.stream().filter(candidate::fitsServer).anyMatch(candidate::fitsLoad)
+                    ? DeclineReason.DECLINE_REASON_HELD
+                    : DeclineReason.DECLINE_REASON_LOAD;
         }
         return choices.stream().allMatch(candidate::isServerFull)
                 ? DeclineReason.DECLINE_REASON_TASK_LIMIT
@@ -164,7 +172,8 @@ public final class DeviceSelector {
 
     private boolean isConstrained(int machine, TaskSpec spec) {
         return context.getSite().machines().get(machine).devices() != null
-                || workers.getCapabilities().findModelServer(machine, spec) != null;
+                || workers.getCapabilities().findModelServer(machine, spec) != null
+                || models.countLoadRoom(machine, spec.getModel(), List.of(), 0) == 0;
     }
 
     private Candidate createCandidate(int machine, TaskSpec spec) {
@@ -235,7 +244,7 @@ public final class DeviceSelector {
         @Nullable
         List<String> findDevices(List<Integer> excludedSlots) {
             return usage.listChoices(spec.getAcceleratorSlots(), excludeSlots(excludedSlots)).stream()
-                    .filter(this::fitsServer)
+                    .filter(ids -> fitsServer(ids) && fitsLoad(ids))
                     .min(Comparator.comparing((List<String> ids) -> countServerTasks(ids) == 0)
                             .thenComparingLong(ids -> models.estimateLoadNanos(machine, ids, spec)))
                     .orElse(null);
@@ -250,6 +259,11 @@ public final class DeviceSelector {
 
         boolean fitsServer(List<String> ids) {
             return !isServerFull(ids) && (long) spec.getMemoryMib() + computeAddedWeightsMib(ids) <= freeMemoryMib;
+        }
+
+        /** A task that restarts where it is does not ask this. */
+        boolean fitsLoad(List<String> ids) {
+            return models.countLoadRoom(machine, spec.getModel(), ids, countServerTasks(ids)) > 0;
         }
 
         boolean isServerFull(List<String> ids) {

@@ -24,7 +24,8 @@ record RoomOptions(LeaderContext context, DeviceSelector selector) {
         List<RoomOption> options = new ArrayList<>();
         for (List<String> ids : listDeviceSets(machine, slotCount)) {
             int weightsMib = selector.computeAddedWeightsMib(machine, spec, ids);
-            if (weightsMib == 0 || (long) weightsMib + spec.getMemoryMib() <= declared.memoryMib()) {
+            if ((weightsMib == 0 || (long) weightsMib + spec.getMemoryMib() <= declared.memoryMib())
+                    && selector.fitsLoad(machine, spec, ids)) {
                 long freeSlotCount =
                         ids.isEmpty() ? free.acceleratorSlots() : computeFreeSlots(machine, ids, slotCount);
                 options.add(new RoomOption(

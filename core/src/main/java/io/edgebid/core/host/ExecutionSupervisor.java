@@ -22,6 +22,7 @@ import io.edgebid.core.proto.Checkpoint;
 import io.edgebid.core.proto.ExecutionPhase;
 import io.edgebid.core.proto.ExecutionStatus;
 import io.edgebid.core.proto.LeaseGrant;
+import io.edgebid.core.proto.MoveCause;
 import io.edgebid.core.proto.Reservation;
 import io.edgebid.core.proto.ReservationState;
 import io.edgebid.core.proto.StopReason;
@@ -279,7 +280,7 @@ public final class ExecutionSupervisor {
      * under a higher token. Returns false, and changes nothing, if the task is in another state or no other machine fits.
      * A call during the move returns true.
      */
-    public boolean relocate(Reservation reservation) {
+    public boolean relocate(Reservation reservation, MoveCause cause) {
         if (isRelocating(reservation)) {
             return true;
         }
@@ -288,7 +289,7 @@ public final class ExecutionSupervisor {
             return false;
         }
         if (reservation.getExecutionId() != 0) {
-            return relocator.startMove(reservation);
+            return relocator.startMove(reservation, cause);
         }
         if (restarts.admitElsewhere(reservation, _ -> true) instanceof Admission.Admitted(int machine)) {
             update(restarts.assignMachine(

@@ -31,11 +31,13 @@ import org.jspecify.annotations.Nullable;
 final class Relocator {
     /** A move whose source still runs. */
     private static final class Relocation {
+        final MoveCause cause;
         final long cutoverNanos;
         Precopy precopy;
         long requestNanos;
 
-        Relocation(long cutoverNanos, Precopy precopy) {
+        Relocation(MoveCause cause, long cutoverNanos, Precopy precopy) {
+            this.cause = cause;
             this.precopy = precopy;
             this.cutoverNanos = cutoverNanos;
         }
@@ -78,7 +80,7 @@ final class Relocator {
     }
 
     /** Returns false, and changes nothing, if no other machine fits. */
-    boolean startMove(Reservation running) {
+    boolean startMove(Reservation running, MoveCause cause) {
         if (!(restarts.admitElsewhere(
                         running, machine -> !failures.contains(new Failure(running.getExecutionId(), machine)))
                 instanceof Admission.Admitted(int machine))) {
@@ -88,7 +90,8 @@ final class Relocator {
                 holds.createHold(running, created -> restarts.assignMachine(created, machine, running.getFailures()));
         if (executions.mayServe(running) && selector.estimateReadiness(hold).preparationRequired()) {
             Relocation relocation = new Relocation(
-                    context.getNowNanos() + Cutovers.getDefaultMaxPreparation(MoveCause.MOVE_CAUSE_DRAIN),
+                    cause,
+                    context.getNowNanos() + Cutovers.getDefaultMaxPreparation(cause),
                     Precopy.start(context.generateId(), SavedState.of(running.getCheckpoint())));
             relocationsByExecutionId.put(running.getExecutionId(), relocation);
             preparations.prepareTask(running, holds.commitHold(hold), relocation.precopy.revision());
@@ -130,7 +133,7 @@ final class Relocator {
             Relocation relocation = running == null ? null : findRelocation(running);
             if (running == null || relocation == null) {
                 relocationsByExecutionId.remove(executionId);
-            } else if (!isUseful(running)) {
+            } else if (!isUseful(running, relocation.cause)) {
                 abandonMove(running);
             } else if (!executions.mayServe(running) || context.getNowNanos() >= relocation.cutoverNanos) {
                 cutOver(running);
@@ -182,9 +185,11 @@ final class Relocator {
     }
 
     /** An operator may have ended the drain of the source, or begun one of the destination. */
-    private boolean isUseful(Reservation running) {
+    private boolean isUseful(Reservation running, MoveCause cause) {
         Capacity capacity = context.getLedger().getCapacity();
-        return (capacity.isDraining(running.getMachine()) || workers.isLeaving(running.getMachine()))
+        return (cause != MoveCause.MOVE_CAUSE_DRAIN
+                        || capacity.isDraining(running.getMachine())
+                        || workers.isLeaving(running.getMachine()))
                 && !capacity.isDraining(requireNonNull(holds.findHold(running)).getMachine());
     }
 }

@@ -82,6 +82,7 @@ final class BidderFilter {
                     DECLINE_REASON_DISTRICT,
                     DECLINE_REASON_DRAINING,
                     DECLINE_REASON_TASK_LIMIT,
+                    DECLINE_REASON_LOAD,
                     DECLINE_REASON_FAILED,
                     DECLINE_REASON_QUARANTINED,
                     DECLINE_REASON_CLAIMED -> true;

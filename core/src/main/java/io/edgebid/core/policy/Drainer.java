@@ -155,7 +155,7 @@ public final class Drainer {
 
     /** Returns whether the task has begun to move to another machine, or its origin was asked to move it. */
     boolean startMove(Reservation reservation) {
-        if (supervisor.relocate(reservation)) {
+        if (supervisor.relocate(reservation, MoveCause.MOVE_CAUSE_DRAIN)) {
             return true;
         }
         boolean evictable = evictions.canStartBackground();

@@ -9,6 +9,7 @@ import io.edgebid.core.proto.Assignment;
 import io.edgebid.core.proto.MachineModels;
 import io.edgebid.core.proto.ModelInstruction;
 import io.edgebid.core.proto.ModelStatus;
+import io.edgebid.core.proto.ServerLoad;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -32,6 +33,7 @@ final class ModelCache {
     private final TaskExecutor executor;
     private final ModelStore store;
     private final IntFunction<List<Assignment>> tasksByMachine;
+    private final ServerLoads loads = new ServerLoads();
     private final Map<Integer, Integer> revisionsByMachine = new HashMap<>();
     private final Map<ModelStore.Key, Long> loadNanosByKey = new HashMap<>();
     /** The loads that wait for an unload to end. */
@@ -65,6 +67,10 @@ final class ModelCache {
 
     void step(long nowNanos) {
         store.advance(nowNanos);
+        loads.addSamples(executor.takeLoadSamples(), nowNanos, machine -> {
+            changedMachines.add(machine);
+            urgent = true;
+        });
         evictFromOverfullMachines(nowNanos);
         for (ModelInstruction instruction : List.copyOf(waitingLoadsByMachine.values())) {
             waitingLoadsByMachine.remove(instruction.getMachine());
@@ -174,7 +180,7 @@ final class ModelCache {
                 MachineModels.newBuilder().setMachine(machine).setRevision(revisionsByMachine.getOrDefault(machine, 0));
         for (ModelStore.Entry entry : listEntries(machine)) {
             if (described.getModelsCount() < Models.MAX_TRACKED_COUNT) {
-                described.addModels(ModelStatus.newBuilder()
+                ModelStatus.Builder status = ModelStatus.newBuilder()
                         .setModel(entry.key().model())
                         .addAllDeviceIds(entry.key().listDeviceIds())
                         .setMemoryMib(entry.memoryMib())
@@ -182,7 +188,9 @@ final class ModelCache {
                         .setRemainingNanos(
                                 entry.state() == ModelStore.State.LOADED
                                         ? 0
-                                        : Math.max(1, entry.loadedNanos() - nowNanos)));
+                                        : Math.max(1, entry.loadedNanos() - nowNanos));
+                ServerLoad load = loads.findLoad(entry.key());
+                described.addModels(load == null ? status : status.setLoad(load));
             }
         }
         return described.build();
@@ -194,7 +202,10 @@ final class ModelCache {
             case LOADING -> loadNanosByKey.put(entry.key(), Math.max(0, entry.loadedNanos() - nowNanos));
             case LOADED -> urgent = true;
             case UNLOADING -> {}
-            case UNLOADED -> loadNanosByKey.remove(entry.key());
+            case UNLOADED -> {
+                loadNanosByKey.remove(entry.key());
+                loads.removeServer(entry.key());
+            }
         }
     }
 

@@ -44,6 +44,11 @@ public interface TaskExecutor {
         return List.of();
     }
 
+    /** Returns the latest load of each model server that was measured since the previous call. */
+    default List<LoadSample> takeLoadSamples() {
+        return List.of();
+    }
+
     /** Returns false if this executor only simulates tasks. */
     default boolean runsProcesses() {
         return false;

@@ -44,6 +44,7 @@ const DECLINE_LABELS = {
   failed: "the task failed there",
   quarantined: "only quarantined capacity",
   claimed: "kept for a pending task",
+  load: "measured load too high",
 };
 
 /** @type {Record<string, string>} */

@@ -4,6 +4,7 @@ import io.edgebid.core.model.Timing;
 import io.edgebid.core.proto.Assignment;
 import io.edgebid.core.proto.ModelServerLimits;
 import io.edgebid.core.proto.TaskSpec;
+import io.edgebid.core.worker.LoadSample;
 import io.edgebid.core.worker.ModelStore;
 import io.edgebid.core.worker.PreparedExecution;
 import io.edgebid.core.worker.TaskExecutor;
@@ -21,6 +22,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
@@ -39,6 +41,7 @@ public final class ProcessModel {
     private long killMarginNanos;
     private List<String> models = List.of();
     private List<ModelServerLimits> modelServers = List.of();
+    private Function<ModelStore, List<LoadSample>> loadSampler = _ -> List.of();
     private boolean runsProcesses;
     private FaultInjector faults = (_, _) -> Fault.NONE;
     private ToLongFunction<Assignment> preparationFailureDelays = _ -> Fault.NEVER;
@@ -84,6 +87,11 @@ public final class ProcessModel {
     /** Makes the node report these models as servers, which concerns only admission. */
     public void setModelServers(List<ModelServerLimits> modelServers) {
         this.modelServers = modelServers;
+    }
+
+    /** {@code loadSampler} measures the node's models at each step of its worker. */
+    public void setLoadSampler(Function<ModelStore, List<LoadSample>> loadSampler) {
+        this.loadSampler = loadSampler;
     }
 
     /** Makes the node report a process executor, whose one-task commands cannot be prepared. */
@@ -175,6 +183,11 @@ public final class ProcessModel {
             @Override
             public List<ModelServerLimits> listModelServers() {
                 return modelServers;
+            }
+
+            @Override
+            public List<LoadSample> takeLoadSamples() {
+                return loadSampler.apply(executor.getModelStore());
             }
 
             @Override

@@ -146,7 +146,10 @@ public record ProcessExecutorConfig(
             Server server,
 
             @Nullable Adapter adapter,
-            @Nullable HttpCalls httpCalls) {
+            @Nullable HttpCalls httpCalls,
+
+            @JsonDeserialize(using = NonNullDeserializer.class) @Nullable
+            LoadMetric loadMetric) {
         private static final double DEFAULT_STARTUP_TIMEOUT_S = 600;
 
         public Model {
@@ -167,6 +170,9 @@ public record ProcessExecutorConfig(
             checkSeconds("heartbeat_timeout_s", heartbeatTimeoutS);
             if (adapter != null && (server == null || readiness != null)) {
                 throw new IllegalArgumentException("a model with an adapter must have server, and no readiness");
+            }
+            if (loadMetric != null && server == null) {
+                throw new IllegalArgumentException("a model with load_metric must have server");
             }
             if ((adapter == Adapter.HTTP) != (httpCalls != null)) {
                 throw new IllegalArgumentException("http_calls must be set if and only if adapter is http");
@@ -216,7 +222,8 @@ public record ProcessExecutorConfig(
                             resolve.apply(secretDirectory),
                             server,
                             adapter,
-                            httpCalls);
+                            httpCalls,
+                            loadMetric);
         }
     }
 

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import io.edgebid.core.proto.Assignment;
 import io.edgebid.core.proto.ModelServerLimits;
+import io.edgebid.core.worker.LoadSample;
 import io.edgebid.core.worker.ModelStore;
 import io.edgebid.core.worker.PreparedExecution;
 import io.edgebid.core.worker.TaskExecutor;
@@ -197,6 +198,11 @@ public final class ProcessExecutor implements TaskExecutor, AutoCloseable {
     @Override
     public List<ModelServerLimits> listModelServers() {
         return serverLimits;
+    }
+
+    @Override
+    public List<LoadSample> takeLoadSamples() {
+        return servers.takeLoadSamples();
     }
 
     @Override

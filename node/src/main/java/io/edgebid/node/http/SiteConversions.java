@@ -15,6 +15,7 @@ import io.edgebid.core.proto.MachineList;
 import io.edgebid.core.proto.MachineView;
 import io.edgebid.core.proto.PeerList;
 import io.edgebid.core.proto.ResourceView;
+import io.edgebid.core.proto.ServerLoad;
 import io.edgebid.core.proto.SiteView;
 import io.edgebid.core.proto.TaskSpec;
 import java.util.ArrayList;
@@ -109,10 +110,16 @@ public final class SiteConversions {
                                     model.getModel(),
                                     model.getMemoryMib(),
                                     model.getRemainingNanos() == 0,
-                                    ApiConversions.emptyToNull(model.getDeviceIdsList())))
+                                    ApiConversions.emptyToNull(model.getDeviceIdsList()),
+                                    model.hasLoad() ? toLoad(model.getLoad()) : null))
                             .toList())));
         }
         return new MachineListing(machines);
+    }
+
+    private static MachineListing.Load toLoad(ServerLoad load) {
+        return new MachineListing.Load(
+                load.getValue(), load.getOverloaded(), load.getTaskLimit() == 0 ? null : load.getTaskLimit());
     }
 
     static PeerListing toPeerListing(PeerList list) {

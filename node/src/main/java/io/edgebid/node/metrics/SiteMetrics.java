@@ -73,6 +73,10 @@ final class SiteMetrics {
                 "Accelerator slots that are chosen last, since executions fail on them.",
                 SiteView::getQuarantinedSlotCount);
         addCount(
+                "overloaded_servers",
+                "Model servers whose measured load is over its limit, and has not yet recovered.",
+                SiteView::getOverloadedServerCount);
+        addCount(
                 "failure_tolerance",
                 "Voters that can fail before the site loses its quorum.",
                 SiteView::getFailureTolerance);

@@ -10,6 +10,8 @@ import io.edgebid.core.proto.BlobReference;
 import io.edgebid.core.proto.ExecutionPhase;
 import io.edgebid.core.proto.ExecutionStatus;
 import io.edgebid.core.proto.LeaseId;
+import io.edgebid.core.proto.ModelStatus;
+import io.edgebid.core.proto.ServerLoad;
 import io.edgebid.core.proto.SiteLeaseDuration;
 import io.edgebid.core.proto.StopExecution;
 import io.edgebid.core.proto.TaskSpec;
@@ -118,6 +120,14 @@ final class ProcessWorker implements AutoCloseable {
     /** Returns every state that any model has had, in order. */
     List<ModelStore.State> listModelStates() {
         return List.copyOf(modelStates);
+    }
+
+    List<ServerLoad> listServerLoads() {
+        return reports.stream()
+                .flatMap(report -> report.getMachineModelsList().stream())
+                .flatMap(machine -> machine.getModelsList().stream())
+                .map(ModelStatus::getLoad)
+                .toList();
     }
 
     WorkerReport waitForReport(Predicate<WorkerReport> condition) throws InterruptedException {

@@ -3,7 +3,9 @@ package io.edgebid.node.executor.server;
 import static java.util.Objects.requireNonNull;
 
 import io.edgebid.api.json.Json;
+import io.edgebid.core.worker.LoadSample;
 import io.edgebid.core.worker.ModelStore;
+import io.edgebid.node.config.LoadMetric;
 import io.edgebid.node.config.Placeholders;
 import io.edgebid.node.config.ProcessExecutorConfig.Model;
 import io.edgebid.node.config.ProcessExecutorConfig.Readiness;
@@ -16,14 +18,18 @@ import io.edgebid.node.executor.control.ProcessOutput.Report;
 import io.edgebid.node.executor.control.SecretReferences;
 import io.edgebid.node.executor.health.ProcessHealth;
 import io.edgebid.node.executor.resource.LaunchQueue;
+import io.edgebid.node.executor.resource.TaskHost;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.net.URI;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** The process of one model server. It writes its tasks' instructions, and passes each report to its task. */
 final class ModelServer implements CommandProcess.Listener {
@@ -32,6 +38,12 @@ final class ModelServer implements CommandProcess.Listener {
     private final SecretReferences secrets;
     private final ProcessOutput output;
     private final CommandProcess process;
+    private final ModelStore.Key key;
+    private final @Nullable LoadMetric loadMetric;
+    private final Placeholders probeValues;
+    /** Null unless it was measured since {@link #takeLoadSample}. */
+    private final AtomicReference<@Nullable Double> latestLoad = new AtomicReference<>();
+
     private final InstructionQueue queue = new InstructionQueue();
     private final Map<String, ServerTask> tasksById = new ConcurrentHashMap<>();
     /** Completes with whether the server failed by itself, before the node asked it to end. */
@@ -44,6 +56,9 @@ final class ModelServer implements CommandProcess.Listener {
         this.context = context;
         this.name = "server of %s on machine %d%s"
                 .formatted(key.model(), key.machine(), key.device().isEmpty() ? "" : ", device " + key.device());
+        this.key = key;
+        this.loadMetric = model.loadMetric();
+        this.probeValues = values.withHost(TaskHost.toProbeAddress(values.host()));
         this.secrets = context.createSecrets(model);
         this.output = new ProcessOutput(secrets, line -> ProcessOutput.writeLog(name, line));
         this.process = new CommandProcess(context, model, memoryMib, values, output);
@@ -55,6 +70,7 @@ final class ModelServer implements CommandProcess.Listener {
      */
     void start(Runnable onLoaded, Runnable onStopping, Consumer<Boolean> onEnded) {
         var _ = getHealth().getReadiness().thenRun(() -> context.executeUnlessClosed(onLoaded));
+        var _ = getHealth().getReadiness().thenRun(this::startLoadPoller);
         var _ = stopping.thenRun(() -> context.executeUnlessClosed(onStopping));
         process.start(LaunchQueue.SERVER_PRIORITY, this, cause -> {
             boolean failed = stopping.join();
@@ -62,6 +78,37 @@ final class ModelServer implements CommandProcess.Listener {
             String reason = failed || killReason.isEmpty() ? "the model server failed: " + cause : killReason;
             List.copyOf(tasksById.values()).forEach(task -> task.handleServerEnd(reason, failed));
         });
+    }
+
+    private void startLoadPoller() {
+        if (loadMetric != null && loadMetric.url() != null && loadMetric.name() != null) {
+            Thread poller = Thread.startVirtualThread(new LoadPoller(
+                    URI.create(probeValues.expandText(loadMetric.url())),
+                    loadMetric.name(),
+                    latestLoad::set,
+                    output::logLine));
+            var _ = stopping.thenRun(poller::interrupt);
+        }
+    }
+
+    /** Returns null unless the load was measured since the previous call. */
+    @Nullable
+    LoadSample takeLoadSample() {
+        Double load = latestLoad.getAndSet(null);
+        return load == null || loadMetric == null
+                ? null
+                : new LoadSample(key, getTaskCount(), load, loadMetric.high(), loadMetric.resolveLow());
+    }
+
+    private void handleLoadReport(String text) {
+        if (loadMetric == null || loadMetric.url() != null) {
+            return;
+        }
+        try {
+            latestLoad.set(LoadPoller.parseLoad(text));
+        } catch (IllegalArgumentException e) {
+            output.logLine("report ignored: " + e.getMessage());
+        }
     }
 
     ProcessHealth getHealth() {
@@ -176,6 +223,10 @@ final class ModelServer implements CommandProcess.Listener {
     public void handleReport(Report report) {
         if (report.name().equals("loaded")) {
             getHealth().recordEvent(Readiness.REPORT);
+            return;
+        }
+        if (report.name().equals("load")) {
+            handleLoadReport(report.getText());
             return;
         }
         Report idAndValue = Report.parse(report.value(), report.torn());

@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNullElse;
 import io.edgebid.core.host.RestartBackoff;
 import io.edgebid.core.model.Models;
 import io.edgebid.core.proto.ModelSpec;
+import io.edgebid.core.worker.LoadSample;
 import io.edgebid.core.worker.ModelStore;
 import io.edgebid.node.config.Placeholders;
 import io.edgebid.node.config.ProcessExecutorConfig.Model;
@@ -27,6 +28,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Starts and stops a node's model servers, and gives each task its server. Used only on the event loop. */
@@ -102,6 +104,12 @@ public final class ModelServers implements ModelStore {
         });
         var _ = releases.whenFree(key.machine()).thenRun(() -> attachTask(task, key, spec));
         return task;
+    }
+
+    public List<LoadSample> takeLoadSamples() {
+        return instances.values().stream()
+                .flatMap(instance -> Stream.ofNullable(instance.server.takeLoadSample()))
+                .toList();
     }
 
     /** Counts those that have tasks, started or not. */
