@@ -18,6 +18,7 @@ public final class ApiLimits {
     public static final int MAX_DURATION_S = 1_000_000_000;
     public static final int MAX_PREPARATION_S = 600;
     public static final int MAX_PRIORITY = 9;
+    public static final int MAX_ETAG_COUNT = 16;
     public static final int MAX_SHED_TASK_COUNT = 10_000;
     public static final int MAX_BODY_BYTES = 64 << 10;
     public static final int MAX_PAGE_SIZE = 2_000;

@@ -17,6 +17,8 @@ public final class ExitCodes {
     public static int classifyFailure(Throwable failure) {
         return switch (failure) {
             case ApiException remote when remote.isOutcomeUnknown() -> UNKNOWN_OUTCOME;
+            case ApiException remote
+            when remote.getProblem().type().equals(ProblemType.PRECONDITION_FAILED.getUri()) -> REFUSED;
             case ApiException _, IllegalArgumentException _, NoSuchFileException _ -> INVALID_INPUT;
             default -> FAILURE;
         };

@@ -4,12 +4,13 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The answer to a submission or an offload. The components from {@code started} to {@code rttMs} are present when
+ * The answer to a submission or an offload. The components from {@code started} to {@code etag} are present when
  * placed; {@code reason} and {@code candidates} when refused; {@code detail} when unknown.
  *
  * @param delay {@link #DELAY_PREPARING} or {@link #DELAY_FAULT}; null if the task has started
  * @param fencingToken null if the task has not started yet
  * @param endpoint where the task will accept its stream once ready; only for a started process
+ * @param etag that of the task after this request, as in {@link TaskStatus}
  * @param reason a lower-case code such as {@code no_capacity}
  * @param model present if {@code reason} is {@code unknown_model}
  */
@@ -23,6 +24,7 @@ public record PlacementAnswer(
         @Nullable Long fencingToken,
         @Nullable String endpoint,
         @Nullable Double rttMs,
+        @Nullable String etag,
         int roundCount,
         @Nullable String reason,
         @Nullable String model,
@@ -65,7 +67,8 @@ public record PlacementAnswer(
             long fencingToken,
             @Nullable String endpoint,
             double rttMs,
-            int roundCount) {
+            int roundCount,
+            @Nullable String etag) {
         return new PlacementAnswer(
                 id,
                 Outcome.PLACED,
@@ -76,6 +79,7 @@ public record PlacementAnswer(
                 fencingToken,
                 endpoint,
                 rttMs,
+                etag,
                 roundCount,
                 null,
                 null,
@@ -85,9 +89,23 @@ public record PlacementAnswer(
 
     /** Creates the answer for a task that has not started yet. */
     public static PlacementAnswer createDelayed(
-            String id, String delay, String site, int machine, double rttMs, int roundCount) {
+            String id, String delay, String site, int machine, double rttMs, int roundCount, @Nullable String etag) {
         return new PlacementAnswer(
-                id, Outcome.PLACED, false, delay, site, machine, null, null, rttMs, roundCount, null, null, null, null);
+                id,
+                Outcome.PLACED,
+                false,
+                delay,
+                site,
+                machine,
+                null,
+                null,
+                rttMs,
+                etag,
+                roundCount,
+                null,
+                null,
+                null,
+                null);
     }
 
     public static PlacementAnswer createRefused(
@@ -95,6 +113,7 @@ public record PlacementAnswer(
         return new PlacementAnswer(
                 id,
                 Outcome.REFUSED,
+                null,
                 null,
                 null,
                 null,
@@ -111,6 +130,6 @@ public record PlacementAnswer(
 
     public static PlacementAnswer createUnknown(String id, String detail) {
         return new PlacementAnswer(
-                id, Outcome.UNKNOWN, null, null, null, null, null, null, null, 0, null, null, null, detail);
+                id, Outcome.UNKNOWN, null, null, null, null, null, null, null, null, 0, null, null, null, detail);
     }
 }

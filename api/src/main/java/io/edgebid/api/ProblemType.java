@@ -13,6 +13,7 @@ public enum ProblemType {
     REQUEST_TIMEOUT(408, "Request timeout"),
     TASK_EXISTS(409, "Task already exists"),
     RECOVERY_REFUSED(409, "Recovery refused"),
+    PRECONDITION_FAILED(412, "The task does not match If-Match"),
     BODY_TOO_LARGE(413, "Request body too large"),
     IDEMPOTENCY_KEY_REUSED(422, "Idempotency key reused for a different request"),
     TOO_MANY_REQUESTS(429, "Too many pipelined requests"),

@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * A task as its origin records it. {@code site} and {@code machine} are null while it is assigned to no site.
  *
+ * @param etag for {@code If-Match}, with its quotes; null until every voter of the origin has release 0.6.0
  * @param devices the ids of its devices while it runs, if its machine lists them
  * @param ready it can produce results now
  * @param notReadyReason null if it is ready, has ended, or is loading as usual
@@ -24,6 +25,7 @@ import org.jspecify.annotations.Nullable;
 @JsonInclude(JsonInclude.Include.ALWAYS)
 public record TaskStatus(
         String id,
+        @Nullable String etag,
         TaskState state,
         @Nullable String site,
         @Nullable Integer machine,

@@ -63,6 +63,12 @@ class ApplyCommandTest {
                 .contains("refused: no_capacity", "1 failed");
         assertThat(applyFleet(0, changed, " --prune"))
                 .contains("- a/dock", "0 created, 0 updated, 1 cancelled, 1 unchanged");
+
+        // The update has made this the second version, and the refusal has not made a third.
+        assertThat(commands.runSiteCommand(3, "a", "cancel gate --if-match 1-1"))
+                .contains("does not match If-Match");
+        assertThat(commands.runSiteCommand(0, "a", "cancel gate --if-match 1-2 --json"))
+                .contains("\\\"1-2\\\"");
     }
 
     private void assertInvalidFilesChangeNothing(String fleet) throws Exception {

@@ -16,6 +16,7 @@ record Call<T>(
         @Nullable Object body,
         String authorization,
         String idempotencyKey,
+        @Nullable String etag,
         Class<T> responseType,
         RetryPolicy policy) {
     private static final AsciiString KEY_HEADER = AsciiString.cached(ApiHeaders.IDEMPOTENCY_KEY);
@@ -26,6 +27,9 @@ record Call<T>(
         Map<AsciiString, String> headers = new LinkedHashMap<>();
         headers.put(HttpHeaderNames.AUTHORIZATION, authorization);
         headers.put(KEY_HEADER, idempotencyKey);
+        if (etag != null) {
+            headers.put(HttpHeaderNames.IF_MATCH, etag);
+        }
         if (json.length > 0) {
             headers.put(HttpHeaderNames.CONTENT_TYPE, "application/json");
         }

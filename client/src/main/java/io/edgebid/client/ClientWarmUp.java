@@ -98,7 +98,8 @@ final class ClientWarmUp {
     }
 
     private static byte[] exerciseJson() {
-        byte[] answer = Json.toBytes(PlacementAnswer.createStarted("task", "site", 1, 1L << 40, null, 1.25, 1));
+        byte[] answer =
+                Json.toBytes(PlacementAnswer.createStarted("task", "site", 1, 1L << 40, null, 1.25, 1, "\"1-1\""));
         Json.parse(answer, PlacementAnswer.class, "warm-up", Json.UnknownKeys.IGNORE);
         Json.toBytes(TASK);
         return answer;

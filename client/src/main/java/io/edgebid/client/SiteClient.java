@@ -34,6 +34,7 @@ import io.edgebid.api.TaskIds;
 import io.edgebid.api.TaskListing;
 import io.edgebid.api.TaskStatus;
 import io.edgebid.api.TaskSubmission;
+import io.edgebid.api.json.Json;
 import io.edgebid.client.NodeConnections.Response;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.util.concurrent.Future;
@@ -49,6 +50,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -59,10 +61,13 @@ import org.jspecify.annotations.Nullable;
  * call with it. Futures complete on a thread of the transport, which their callbacks must not block.
  */
 public final class SiteClient {
+    private static final Pattern ETAG_PATTERN = Pattern.compile("\"[!#-~]*\"");
+
     private final SiteConnections site;
     private final String authorization;
-    private final String keyPrefix = UUID.randomUUID() + "-";
-    private final AtomicLong keyCount = new AtomicLong();
+    private final String keyPrefix;
+    private final AtomicLong keyCount;
+    private final @Nullable String etag;
 
     public SiteClient(ClientTransport transport, SiteAccess access) {
         transport.warmUp(access);
@@ -70,6 +75,31 @@ public final class SiteClient {
             var _ = queryLeader("/v1/site", Response.class).whenComplete((_, _) -> onFinished.run());
         });
         authorization = "Bearer " + access.token();
+        keyPrefix = UUID.randomUUID() + "-";
+        keyCount = new AtomicLong();
+        etag = null;
+    }
+
+    private SiteClient(SiteClient base, @Nullable String etag) {
+        site = base.site;
+        authorization = base.authorization;
+        keyPrefix = base.keyPrefix;
+        keyCount = base.keyCount;
+        this.etag = etag;
+    }
+
+    /**
+     * Returns a client on the same connections whose calls on a task fail with the status 412 unless that task has
+     * {@code expectedEtag}. So they spare a task that another request has changed, and a later task with the same id.
+     *
+     * @param expectedEtag from a status or an answer; null sets no condition
+     */
+    public SiteClient withEtag(@Nullable String expectedEtag) {
+        if (expectedEtag != null && !ETAG_PATTERN.matcher(expectedEtag).matches()) {
+            throw new IllegalArgumentException(
+                    "an etag must be printable ASCII in double quotes, got " + Json.toText(expectedEtag));
+        }
+        return new SiteClient(this, expectedEtag);
     }
 
     /**
@@ -363,7 +393,7 @@ public final class SiteClient {
             Class<T> responseType,
             RetryPolicy policy) {
         return new Call<>(
-                method, target, body, authorization, ApiLimits.checkIdempotencyKey(key), responseType, policy);
+                method, target, body, authorization, ApiLimits.checkIdempotencyKey(key), etag, responseType, policy);
     }
 
     private <T> CompletableFuture<T> executeCall(Call<T> call) {

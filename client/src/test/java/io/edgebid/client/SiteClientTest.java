@@ -33,7 +33,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(60)
 class SiteClientTest {
-    static final PlacementAnswer PLACED = PlacementAnswer.createStarted("a", "b", 1, 2, "host:7500", 3, 1);
+    static final PlacementAnswer PLACED = PlacementAnswer.createStarted("a", "b", 1, 2, "host:7500", 3, 1, null);
     private static final NodeHealth HEALTH = new NodeHealth(true, true, true, null);
 
     @AutoClose

@@ -6,7 +6,7 @@ import io.edgebid.api.TaskStatus;
 import io.edgebid.client.ClientTransport;
 import java.io.IOException;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Mixin;
 
 @Command(
         name = "cancel",
@@ -16,13 +16,15 @@ import picocli.CommandLine.Parameters;
         },
         footer = {"%nExample:", "  edgebid cancel gate-7 --dir runs/city --site site-000"})
 public final class CancelCommand extends IdempotentCommand {
-    @Parameters(paramLabel = "TASK", description = "Task id.")
-    private String taskId;
+    @Mixin
+    private TaskOptions taskOptions;
 
     @Override
     protected int runCommand(ClientTransport transport) throws IOException {
-        TaskStatus task =
-                connectToSite(transport).cancelTask(taskId, idempotencyKey).join();
+        TaskStatus task = taskOptions
+                .addCondition(connectToSite(transport))
+                .cancelTask(taskOptions.id, idempotencyKey)
+                .join();
         printResult(task, ResultFormatter::formatTask);
         if (task.state() == TaskState.CANCELLING) {
             printDiagnostic("the cancellation is recorded, but the task may still be working at " + task.site()

@@ -27,19 +27,33 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
-/** Finds and makes the changes that one origin's declared tasks call for. Its methods block. */
-record SiteReconciler(String site, SiteClient client, Map<String, TaskSubmission> declared, SiteCaller caller)
+/**
+ * Finds and makes the changes that one origin's declared tasks call for. Its methods block.
+ *
+ * @param etagsByTaskId from the plan or this command's last answer, so that no change overwrites another client's
+ */
+record SiteReconciler(
+        String site,
+        SiteClient client,
+        Map<String, TaskSubmission> declared,
+        SiteCaller caller,
+        Map<String, String> etagsByTaskId)
         implements RolloutTarget {
     /** For more tasks, a listing of the site costs less than a request for each. */
     private static final int MAX_SINGLE_QUERY_COUNT = 32;
 
     private static final Set<String> TRANSIENT_REASONS =
             Set.of("task_busy", "overloaded", "deadline_exceeded", "site_unreachable");
+
+    SiteReconciler(String site, SiteClient client, Map<String, TaskSubmission> declared, SiteCaller caller) {
+        this(site, client, declared, caller, new ConcurrentHashMap<>());
+    }
 
     /** Lists the cancellations of undeclared tasks of {@code prunedKinds}, and then the other changes. */
     List<PlannedChange> planChanges(Set<TaskKind> prunedKinds) {
@@ -60,6 +74,7 @@ record SiteReconciler(String site, SiteClient client, Map<String, TaskSubmission
             if ((task.state() == TaskState.RUNNING || task.state() == TaskState.PENDING)
                     && prunedKinds.contains(task.kind())
                     && !declared.containsKey(task.id())) {
+                recordEtag(task.id(), task.etag());
                 changes.add(new PlannedChange(
                         new FleetChange(site, task.id(), Action.CANCEL, List.of(), null),
                         task.model(),
@@ -68,6 +83,7 @@ record SiteReconciler(String site, SiteClient client, Map<String, TaskSubmission
         }
         for (DiffAnswer.Diff diff : diffs) {
             if (!diff.exists() || !diff.fields().isEmpty() || Boolean.TRUE.equals(diff.revertible())) {
+                recordEtag(diff.id(), diff.etag());
                 TaskStatus status = current.get(diff.id());
                 FleetChange change = new FleetChange(
                         site,
@@ -101,7 +117,8 @@ record SiteReconciler(String site, SiteClient client, Map<String, TaskSubmission
             return updateTask(change, /* revertible= */ false);
         }
         try {
-            TaskStatus status = caller.callSite(key -> client.cancelTask(change.task(), key), _ -> true);
+            TaskStatus status =
+                    caller.callSite(key -> getConditionalClient(change).cancelTask(change.task(), key), _ -> true);
             if (status.state() == TaskState.CANCELLING) {
                 onCancelling.accept(change);
             }
@@ -114,13 +131,14 @@ record SiteReconciler(String site, SiteClient client, Map<String, TaskSubmission
     @Override
     public FleetChange updateTask(FleetChange change, boolean revertible) {
         TaskSubmission task = getDeclared(change.task());
+        SiteClient conditional = getConditionalClient(change);
         return requestPlacement(
-                change, key -> revertible ? client.putRevertibleTask(task, key) : client.putTask(task, key));
+                change, key -> revertible ? conditional.putRevertibleTask(task, key) : conditional.putTask(task, key));
     }
 
     @Override
     public FleetChange revertTask(FleetChange change) {
-        return requestPlacement(change, key -> client.revertTask(change.task(), key));
+        return requestPlacement(change, key -> getConditionalClient(change).revertTask(change.task(), key));
     }
 
     @Override
@@ -162,6 +180,7 @@ record SiteReconciler(String site, SiteClient client, Map<String, TaskSubmission
             FleetChange change, Function<String, CompletableFuture<PlacementAnswer>> request) {
         try {
             PlacementAnswer answer = caller.callSite(request, SiteReconciler::isFinal);
+            recordEtag(change.task(), answer.etag());
             return switch (answer.outcome()) {
                 case PLACED -> change;
                 case REFUSED -> change.withFailure("refused: " + answer.reason());
@@ -170,6 +189,16 @@ record SiteReconciler(String site, SiteClient client, Map<String, TaskSubmission
         } catch (CompletionException e) {
             return change.withFailure(Objects.requireNonNull(e.getCause()).getMessage());
         }
+    }
+
+    private void recordEtag(String taskId, @Nullable String etag) {
+        if (etag != null) {
+            etagsByTaskId.put(taskId, etag);
+        }
+    }
+
+    private SiteClient getConditionalClient(FleetChange change) {
+        return client.withEtag(etagsByTaskId.get(change.task()));
     }
 
     /** Returns false if the site does not tell. */

@@ -74,7 +74,7 @@ class SilentSiteTest {
                     : ProblemType.UNAVAILABLE.createProblem("silent");
             full = full && (put || !created);
             PlacementAnswer answer =
-                    full ? REFUSAL : PlacementAnswer.createStarted("new", "b", 1, 2, "host:7500", 3, 1);
+                    full ? REFUSAL : PlacementAnswer.createStarted("new", "b", 1, 2, "host:7500", 3, 1, null);
             byte[] body = Json.toBytes(put ? answer : problem);
             exchange.sendResponseHeaders(put ? 200 : problem.status(), body.length);
             exchange.getResponseBody().write(body);

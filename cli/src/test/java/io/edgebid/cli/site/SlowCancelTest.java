@@ -60,7 +60,7 @@ class SlowCancelTest {
             String method = exchange.getRequestMethod();
             boolean stopped = pollCount.addAndGet(method.equals("GET") ? 1 : 0) >= POLL_COUNT_UNTIL_STOPPED;
             Object answer = stopped
-                    ? PlacementAnswer.createStarted("new", "a", 1, 2, "host:7500", 3, 1)
+                    ? PlacementAnswer.createStarted("new", "a", 1, 2, "host:7500", 3, 1, null)
                     : Map.of("id", "new", "outcome", "refused", "round_count", 1, "reason", "no_capacity");
             byte[] body =
                     method.equals("PUT") ? Json.toBytes(answer) : formatStatus(stopped ? "cancelled" : "cancelling");

@@ -5,7 +5,9 @@ import io.edgebid.core.ledger.TaskTable;
 import io.edgebid.core.model.Timing;
 import io.edgebid.core.origin.Origin;
 import io.edgebid.core.origin.RequestTable;
+import io.edgebid.core.origin.TaskVersions;
 import io.edgebid.core.proto.ClientReply;
+import io.edgebid.core.proto.ClientRequest;
 import io.edgebid.core.proto.OpenCancel;
 import io.edgebid.core.proto.OpenRequest;
 import io.edgebid.core.proto.StoredOutcome;
@@ -32,7 +34,8 @@ final class Cancellations {
      * Answers once the host has freed the capacity, or at the deadline with the host still named. The cancellation is
      * durable either way. Every copy of the request polls, since each has its own deadline.
      */
-    void cancelTask(String taskId, OpenRequest request, long firstSentNanos) {
+    void cancelTask(ClientRequest call, OpenRequest request, long firstSentNanos) {
+        String taskId = call.getCancelTaskId();
         if (!requests.isOpen(request)) {
             return;
         }
@@ -48,6 +51,11 @@ final class Cancellations {
         boolean waiting = task != null && task.hasPlacement() && !overdue;
         // A placement that is already decided starts first, since its answer says so unless there is a fault.
         if (stored == null && task != null && (overdue || !task.hasRequest())) {
+            ClientReply mismatch = TaskVersions.findMismatch(context.getLedger(), call, task);
+            if (mismatch != null) {
+                requests.answer(request, mismatch);
+                return;
+            }
             origin.cancelTask(task);
             if (waiting) {
                 OpenCancel cancel = OpenCancel.newBuilder()
@@ -58,7 +66,7 @@ final class Cancellations {
             }
         }
         if (waiting) {
-            context.schedule(Timing.TIMER_RESOLUTION, () -> cancelTask(taskId, request, firstSentNanos));
+            context.schedule(Timing.TIMER_RESOLUTION, () -> cancelTask(call, request, firstSentNanos));
         } else {
             requests.answer(request, views.describeTask(taskId));
         }

@@ -1,5 +1,7 @@
 package io.edgebid.core.controller;
 
+import static java.util.Objects.requireNonNullElseGet;
+
 import io.edgebid.core.leader.LeaderContext;
 import io.edgebid.core.ledger.TaskTable;
 import io.edgebid.core.model.Cutovers;
@@ -11,6 +13,7 @@ import io.edgebid.core.negotiation.Demand;
 import io.edgebid.core.negotiation.DryRun;
 import io.edgebid.core.origin.Placements;
 import io.edgebid.core.origin.RequestTable;
+import io.edgebid.core.origin.TaskVersions;
 import io.edgebid.core.proto.ClientReply;
 import io.edgebid.core.proto.ClientRequest;
 import io.edgebid.core.proto.DrainRequest;
@@ -108,11 +111,15 @@ final class RequestHandler {
             }
             case SHED_TASK_COUNT -> executeOnce(caller, request, open -> planShed(request.getShedTaskCount(), open));
             case CANCEL_TASK_ID ->
-                cancellations.cancelTask(
-                        request.getCancelTaskId(), executeOnce(caller, request, _ -> {}), firstSentNanos);
+                cancellations.cancelTask(request, executeOnce(caller, request, _ -> {}), firstSentNanos);
             case REMOVE_SITE_ID ->
                 executeOnce(caller, request, open -> requests.answer(open, removeSite(request.getRemoveSiteId())));
-            case GET_TASK_ID -> answerRead(caller, views.describeTask(request.getGetTaskId()));
+            case GET_TASK_ID ->
+                answerRead(
+                        caller,
+                        requireNonNullElseGet(
+                                findMismatch(request, request.getGetTaskId()),
+                                () -> views.describeTask(request.getGetTaskId())));
             case LIST_TASKS -> answerRead(caller, views.listTasks(request.getListTasks()));
             case LIST_EVENTS -> components.eventQueries.handleQuery(caller, request.getListEvents(), firstSentNanos);
             case GET_HISTORY_TASK_ID -> answerRead(caller, views.describeHistory(request.getGetHistoryTaskId()));
@@ -196,7 +203,24 @@ final class RequestHandler {
         if (requests.isOpen(request.getIdempotencyKey())) {
             components.origin.repeatRequest(taskId, request.getIdempotencyKey(), firstSentNanos);
         }
-        executeOnce(caller, request, operation);
+        executeOnce(caller, request, open -> {
+            ClientReply mismatch = findMismatch(request, taskId);
+            if (mismatch != null) {
+                requests.answer(open, mismatch);
+            } else {
+                operation.accept(open);
+            }
+        });
+    }
+
+    /** A put would submit a task that has ended again, whereas any other operation on a missing task has its own error. */
+    private @Nullable ClientReply findMismatch(ClientRequest request, String taskId) {
+        TaskRecord task = request.hasCondition() ? tasks.findById(taskId) : null;
+        if (request.hasPutTask()) {
+            return TaskVersions.findMismatch(
+                    context.getLedger(), request, task == null || TaskTable.hasEnded(task) ? null : task);
+        }
+        return task == null ? null : TaskVersions.findMismatch(context.getLedger(), request, task);
     }
 
     private void submit(ClientRequest request, OpenRequest open, long firstSentNanos) {
@@ -248,6 +272,7 @@ final class RequestHandler {
                 TaskSpec current = Placements.getDeclaredSpec(task);
                 TaskSpec next = resolveUpdate(task, spec);
                 diff.setExists(true).setRevertible(RevertibleUpdates.isRevertible(task));
+                TaskVersions.findVersion(context.getLedger(), task).ifPresent(diff::setVersion);
                 TaskSpec.getDescriptor().getFields().stream()
                         .filter(field -> !current.getField(field).equals(next.getField(field)))
                         .forEach(field -> diff.addFields(field.getName()));

@@ -11,6 +11,7 @@ import io.edgebid.core.model.Replies;
 import io.edgebid.core.model.Resources;
 import io.edgebid.core.model.SitePolicy;
 import io.edgebid.core.model.Timing;
+import io.edgebid.core.origin.TaskViews;
 import io.edgebid.core.peer.Peer;
 import io.edgebid.core.proto.ClientReply;
 import io.edgebid.core.proto.DeviceView;
@@ -56,7 +57,7 @@ record SiteViews(LeaderContext context, Components components, Quorum quorum) {
                         ErrorCode.ERROR_CODE_TASK_NOT_FOUND,
                         "site " + context.getSiteId() + " is not the origin of a task with id " + taskId)
                 : ClientReply.newBuilder()
-                        .setTask(components.origin.describe(task))
+                        .setTask(TaskViews.describeTask(context.getLedger(), task))
                         .build();
     }
 
@@ -76,7 +77,7 @@ record SiteViews(LeaderContext context, Components components, Quorum quorum) {
                 context.getLedger().getTasks().streamAfter(query.getAfterId()).iterator();
         for (int sizeBytes = 0;
                 tasks.hasNext() && page.getTasksCount() < limit && sizeBytes < FrameLimits.MAX_LIST_BYTES; ) {
-            TaskView task = components.origin.describe(tasks.next());
+            TaskView task = TaskViews.describeTask(context.getLedger(), tasks.next());
             sizeBytes += FrameLimits.computeElementBytes(task);
             page.addTasks(task);
         }

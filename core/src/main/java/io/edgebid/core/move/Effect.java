@@ -23,7 +23,8 @@ public sealed interface Effect {
     /** {@code preparing} means that the task has not stopped at its source yet. */
     record Placed(Search search, Allocation winner, boolean preparing) implements Effect {}
 
-    record Answered(Request request, Allocation allocation, Start start) implements Effect {}
+    /** {@code unchanged} means that the request has only repeated the declared version. */
+    record Answered(Request request, Allocation allocation, Start start, boolean unchanged) implements Effect {}
 
     /** The task has stopped at its source, after a placement that was preparing. */
     record HandedOver(Allocation winner) implements Effect {}

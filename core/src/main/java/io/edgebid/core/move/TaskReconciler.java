@@ -213,7 +213,7 @@ public final class TaskReconciler {
         switch (preconditions.judgeRequest(input, goal)) {
             case Refuse(RefusalReason reason) -> effects.add(new Effect.Refused(requested, reason));
             case AnswerUnchanged(Allocation allocation, Start start) -> {
-                effects.add(new Effect.Answered(received, allocation, start));
+                effects.add(new Effect.Answered(received, allocation, start, /* unchanged= */ true));
                 if (pendingMove != null
                         && goal.target() == null
                         && preconditions.task().isUpdating()) {
@@ -224,7 +224,7 @@ public final class TaskReconciler {
             case AnswerInPlace(Allocation allocation) -> {
                 refuseSearch(RefusalReason.REFUSAL_REASON_TASK_BUSY);
                 dropWinner(DropCause.REPLACED);
-                effects.add(new Effect.Answered(received, allocation, Start.STARTED));
+                effects.add(new Effect.Answered(received, allocation, Start.STARTED, /* unchanged= */ false));
                 pendingMove = null;
             }
             case AdoptWinner(Allocation winner) -> {
@@ -847,7 +847,7 @@ public final class TaskReconciler {
             return;
         }
         Goal goal = request.goal();
-        effects.add(new Effect.Answered(request, winner, start));
+        effects.add(new Effect.Answered(request, winner, start, /* unchanged= */ false));
         // A request that only changes the target has not repaired the version.
         boolean specFailed = goal.spec() != null && getTask().isFailedUpdate(goal.spec());
         pendingMove = start == Start.STARTED ? null : new PendingMove(goal, start == Start.PREPARING, specFailed);

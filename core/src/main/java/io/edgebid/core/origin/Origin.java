@@ -34,7 +34,6 @@ import io.edgebid.core.proto.Reservation;
 import io.edgebid.core.proto.SubmitTask;
 import io.edgebid.core.proto.TaskRecord;
 import io.edgebid.core.proto.TaskSpec;
-import io.edgebid.core.proto.TaskView;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -395,10 +394,6 @@ public final class Origin implements SiteLeaseGrantor.Listener {
     /** Stores the plan in the pending task's row, for later leaders. */
     public void saveFailedRoomPlan(TaskRecord task, FailedRoomPlan plan) {
         writer.saveTask(task.toBuilder().setFailedRoomPlan(plan));
-    }
-
-    public TaskView describe(TaskRecord task) {
-        return TaskViews.describeTask(task);
     }
 
     public SiteFinder getSiteFinder() {

@@ -27,6 +27,7 @@ import io.edgebid.core.proto.ClientReply;
 import io.edgebid.core.proto.Outcome;
 import io.edgebid.core.proto.Placement;
 import io.edgebid.core.proto.RefusalReason;
+import io.edgebid.core.proto.RequestClass;
 import io.edgebid.core.proto.TaskRecord;
 import java.util.HashMap;
 import java.util.List;
@@ -139,11 +140,20 @@ final class ReconcilerDriver {
                 row = keepLastProgress(
                         row, Math.max(runningTimeMs, stored.getCheckpoint().getElapsedMs()));
             } else {
+                // A shed is the site's choice, like an automatic move.
+                if (effect instanceof Effect.Answered answered
+                        && !answered.unchanged()
+                        && answered.request().requestClass() != RequestClass.REQUEST_CLASS_SHED) {
+                    row = TaskVersions.raiseVersion(context.getLedger(), row);
+                }
                 publishEffect(effect, row, entry);
             }
         }
         if (entry.draft == null
-                ? observed != null || !task.equals(before) || codec.isDeadlineOutdated(row)
+                ? observed != null
+                        || row.getVersion() != stored.getVersion()
+                        || !task.equals(before)
+                        || codec.isDeadlineOutdated(row)
                 : task.current() != null) {
             TaskRecord.Builder encoded = codec.encodeTask(task, row);
             // The quick stop of an automatic move changes no row.
@@ -201,7 +211,7 @@ final class ReconcilerDriver {
                 publishRefusal(row, search, closeSearch(entry, search), reason);
             case Effect.Placed(Search search, Allocation winner, boolean preparing) ->
                 events.recordPlacement(describeDecision(row, search, closeSearch(entry, search)), winner, preparing);
-            case Effect.Answered(Request request, Allocation allocation, Start start) -> {
+            case Effect.Answered(Request request, Allocation allocation, Start start, boolean _) -> {
                 // Only a task that has started has a token and an endpoint that a client may use.
                 Placement started = start == Start.STARTED ? row.getPlacement() : Placement.getDefaultInstance();
                 Answer.Builder answer = Answer.newBuilder()
@@ -215,6 +225,7 @@ final class ReconcilerDriver {
                         .setFencingToken(started.getFencingToken())
                         .setEndpoint(started.getEndpoint())
                         .setRoundCount(request.roundCount());
+                TaskVersions.findVersion(context.getLedger(), row).ifPresent(answer::setVersion);
                 requests.answer(
                         TaskCodec.encodeRequest(request),
                         ClientReply.newBuilder().setAnswer(answer).build());

@@ -1,5 +1,6 @@
 package io.edgebid.core.origin;
 
+import io.edgebid.core.ledger.Ledger;
 import io.edgebid.core.ledger.TaskCounts;
 import io.edgebid.core.ledger.TaskTable;
 import io.edgebid.core.proto.Placement;
@@ -13,7 +14,7 @@ import io.edgebid.core.proto.TaskView;
 public final class TaskViews {
     private TaskViews() {}
 
-    public static TaskView describeTask(TaskRecord task) {
+    public static TaskView describeTask(Ledger ledger, TaskRecord task) {
         Placement placement = task.getPlacement();
         TaskState state = TaskCounts.getVisibleState(task);
         boolean running = state == TaskState.TASK_STATE_RUNNING;
@@ -35,6 +36,7 @@ public final class TaskViews {
                 .setFailureCount(task.getFailures().getFailureCount())
                 .setLastFailure(task.getFailures().getLastFailure())
                 .setCheckpointError(task.getCheckpointError());
+        TaskVersions.findVersion(ledger, task).ifPresent(view::setVersion);
         if (running) {
             view.addAllDeviceIds(placement.getDeviceIdsList());
         }

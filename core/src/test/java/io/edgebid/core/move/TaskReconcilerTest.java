@@ -372,7 +372,7 @@ class TaskReconcilerTest {
                 continue;
             }
             check(expectedKeys.remove(answered.idempotencyKey()), "a request has one answer", step);
-            if (effect instanceof Effect.Answered(Request _, Allocation allocation, Effect.Start start)) {
+            if (effect instanceof Effect.Answered(Request _, Allocation allocation, Effect.Start start, boolean _)) {
                 check(
                         start != Effect.Start.STARTED || after.hasEnded() || allocation.hasReached(Phase.RESTARTING),
                         "started is true",

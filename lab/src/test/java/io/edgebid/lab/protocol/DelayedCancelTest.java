@@ -9,6 +9,7 @@ import io.edgebid.core.proto.ClientReply;
 import io.edgebid.core.proto.ClientRequest;
 import io.edgebid.core.proto.TaskState;
 import io.edgebid.node.config.TokenFile;
+import io.edgebid.node.http.ApiConversions;
 import io.edgebid.node.http.ApiServer;
 import io.edgebid.node.replication.ReplicatedLog.RecoveryResult;
 import io.edgebid.node.runtime.NodeService;
@@ -25,22 +26,22 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An HTTP/1.1 client cancels a task through a real API server, which serves a simulated site. */
 @Timeout(120)
 class DelayedCancelTest extends AbstractUpdateTest implements NodeService {
-    private static final byte[] CANCEL_REQUEST = ("DELETE /v1/tasks/" + TASK
-                    + " HTTP/1.1\r\nHost: node\r\nAuthorization: Bearer token\r\nConnection: close\r\n\r\n")
-            .getBytes(UTF_8);
-
     private final CompletableFuture<Boolean> connectionClosed = new CompletableFuture<>();
     private final NettyEventLoop loop = new NettyEventLoop(connectionClosed::completeExceptionally);
     private final Socket socket = new Socket();
+    private byte[] cancelRequest;
 
     @BeforeEach
     void startTaskAndConnect() throws IOException {
         startReadyTaskAt(ORIGIN, createTask(TASK));
+        cancelRequest =
+                "DELETE /v1/tasks/%s HTTP/1.1\r\nHost: node\r\nAuthorization: Bearer token\r\nIf-Match: %s\r\nConnection: close\r\n\r\n"
+                        .formatted(TASK, ApiConversions.toTaskStatus(getTask()).etag())
+                        .getBytes(UTF_8);
         ApiServer server = new ApiServer(TokenFile.ofOperator("token"), this);
         Channel listener = loop.bindListener(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), channel -> {
             channel.pipeline().addLast(server);
@@ -58,7 +59,7 @@ class DelayedCancelTest extends AbstractUpdateTest implements NodeService {
 
     @Test
     void cancelWhoseClientWaitsEndsTheTask() throws Exception {
-        socket.getOutputStream().write(CANCEL_REQUEST);
+        socket.getOutputStream().write(cancelRequest);
 
         assertThat(socket.getInputStream()).asString(UTF_8).startsWith("HTTP/1.1 200");
         socket.close();
@@ -67,9 +68,6 @@ class DelayedCancelTest extends AbstractUpdateTest implements NodeService {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "Known issue: a node executes a cancel that the network has delayed past its client's timeout",
-            withExceptions = AssertionError.class)
     void cancelWhoseClientHasTimedOutSparesALaterTask() throws Exception {
         // The client sends its cancel into a cut link, times out, and closes the connection without a reset.
         city.advanceMillis(3000);
@@ -78,7 +76,7 @@ class DelayedCancelTest extends AbstractUpdateTest implements NodeService {
         awaitReady(TASK);
 
         // The link heals, and the client's kernel retransmits the request and the FIN.
-        socket.getOutputStream().write(CANCEL_REQUEST);
+        socket.getOutputStream().write(cancelRequest);
         socket.close();
         connectionClosed.get();
 

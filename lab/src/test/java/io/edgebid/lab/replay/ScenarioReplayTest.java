@@ -251,7 +251,7 @@ class ScenarioReplayTest {
     }
 
     private static PlacementAnswer createPlacement(String task) {
-        return PlacementAnswer.createStarted(task, "a", 0, 1, null, 0, 0);
+        return PlacementAnswer.createStarted(task, "a", 0, 1, null, 0, 0, null);
     }
 
     private static SiteReply.Placement createRefusal() {

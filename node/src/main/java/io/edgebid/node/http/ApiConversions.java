@@ -98,7 +98,8 @@ public final class ApiConversions {
                         diff.getFieldsList().stream()
                                 .map(ApiConversions::toApiField)
                                 .toList(),
-                        diff.getRevertible()))
+                        diff.getRevertible(),
+                        EntityTags.formatTag(diff.getVersion())))
                 .toList());
     }
 
@@ -121,14 +122,16 @@ public final class ApiConversions {
                                 answer.getFencingToken(),
                                 emptyToNull(answer.getEndpoint()),
                                 answer.getRttMs(),
-                                answer.getRoundCount())
+                                answer.getRoundCount(),
+                                EntityTags.formatTag(answer.getVersion()))
                         : PlacementAnswer.createDelayed(
                                 answer.getTaskId(),
                                 toDelay(answer.getPreparing()),
                                 answer.getSite(),
                                 answer.getMachine(),
                                 answer.getRttMs(),
-                                answer.getRoundCount());
+                                answer.getRoundCount(),
+                                EntityTags.formatTag(answer.getVersion()));
             case OUTCOME_REFUSED ->
                 PlacementAnswer.createRefused(
                         answer.getTaskId(),
@@ -180,6 +183,7 @@ public final class ApiConversions {
         boolean assigned = !task.getSite().isEmpty();
         return new TaskStatus(
                 spec.getId(),
+                EntityTags.formatTag(task.getVersion()),
                 state,
                 assigned ? task.getSite() : null,
                 assigned ? task.getMachine() : null,
@@ -228,6 +232,7 @@ public final class ApiConversions {
             case ERROR_CODE_TASK_NOT_FOUND -> ProblemType.TASK_NOT_FOUND;
             case ERROR_CODE_TASK_EXISTS -> ProblemType.TASK_EXISTS;
             case ERROR_CODE_IDEMPOTENCY_KEY_REUSED -> ProblemType.IDEMPOTENCY_KEY_REUSED;
+            case ERROR_CODE_VERSION_MISMATCH -> ProblemType.PRECONDITION_FAILED;
             case UNRECOGNIZED -> ProblemType.INTERNAL_ERROR;
         };
         return type.createProblem(error.getDetail());

@@ -8,6 +8,8 @@ import io.edgebid.api.ApiHeaders;
 import io.edgebid.api.ApiLimits;
 import io.edgebid.api.ProblemType;
 import io.edgebid.api.json.Json;
+import io.edgebid.core.proto.ClientRequest;
+import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
@@ -35,6 +37,7 @@ public final class ApiRequest {
     private final long receivedNanos;
     private boolean queryParsed;
     private boolean bodyParsed;
+    private boolean conditionParsed;
 
     /** {@code target} must be a result of {@link #splitTarget}. */
     ApiRequest(HeaderSource headers, QueryStringDecoder target, String encodedId, byte[] body, long receivedNanos) {
@@ -98,8 +101,18 @@ public final class ApiRequest {
         return parameters;
     }
 
-    /** Rejects a query or a body that the route has not parsed. Many clients send {@code {}} for no body. */
+    /** Adds the header If-Match to {@code call}, if the client sent it. */
+    ClientRequest.Builder parseCondition(ClientRequest.Builder call) {
+        conditionParsed = true;
+        String header = headers.findHeader(HttpHeaderNames.IF_MATCH);
+        return header == null ? call : call.setCondition(validateInput(() -> EntityTags.parseIfMatch(header)));
+    }
+
+    /** Rejects a query, a body or a condition that the route has not parsed. Many clients send {@code {}} for no body. */
     void rejectUnparsedInput() {
+        if (!conditionParsed && headers.findHeader(HttpHeaderNames.IF_MATCH) != null) {
+            throw createInputError("this route takes no If-Match, since it does not address a stored task");
+        }
         if (!queryParsed) {
             var _ = parseQuery(List.of());
         }

@@ -59,7 +59,9 @@ final class ApiRoutes {
         router.addLeaderRoute(POST, "/v1/tasks", ApiRoutes::setSubmission);
         router.addLeaderRoute(PUT, "/v1/tasks/{id}", ApiRoutes::setPut);
         router.addLeaderRoute(
-                POST, "/v1/tasks/{id}/revert", (request, call) -> call.setRevertTaskId(request.parseId()));
+                POST,
+                "/v1/tasks/{id}/revert",
+                (request, call) -> request.parseCondition(call).setRevertTaskId(request.parseId()));
         router.addLeaderRoute(
                 POST,
                 "/v1/promote",
@@ -75,8 +77,12 @@ final class ApiRoutes {
                                 .toList()));
         router.addRoute(POST, "/v1/dry-run", new Route(Role.READ_ONLY, Router.MAX_BODY_BYTES, this::predictAnswer));
         TaskPaths.ID_PARSERS_BY_PATH.forEach((path, idParser) -> {
-            router.addLeaderRoute(GET, path, (request, call) -> call.setGetTaskId(idParser.apply(request)));
-            router.addLeaderRoute(DELETE, path, (request, call) -> call.setCancelTaskId(idParser.apply(request)));
+            router.addLeaderRoute(
+                    GET, path, (request, call) -> request.parseCondition(call).setGetTaskId(idParser.apply(request)));
+            router.addLeaderRoute(
+                    DELETE,
+                    path,
+                    (request, call) -> request.parseCondition(call).setCancelTaskId(idParser.apply(request)));
             router.addLeaderRoute(
                     POST,
                     path + "/offload",
@@ -146,6 +152,7 @@ final class ApiRoutes {
     }
 
     private static void setMoveOptions(ApiRequest request, ClientRequest.Builder call) {
+        request.parseCondition(call);
         if (request.hasBody()) {
             setMaxPreparation(call, request.parseBody(MoveRequest.class).maxPreparationS());
         }
@@ -161,7 +168,7 @@ final class ApiRoutes {
         String id = ApiRequest.validateInput(() -> TaskIds.checkNewId("id", request.parseId()));
         ObjectNode body = request.parseBody(ObjectNode.class);
         body.putIfAbsent("id", body.textNode(id));
-        call.setPutTask(ApiRequest.validateInput(() -> {
+        request.parseCondition(call).setPutTask(ApiRequest.validateInput(() -> {
             TaskSubmission task = Json.parse(Json.toBytes(body), TaskSubmission.class, "request body");
             if (!task.id().equals(id)) {
                 throw new IllegalArgumentException(

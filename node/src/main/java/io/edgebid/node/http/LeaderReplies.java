@@ -6,6 +6,7 @@ import io.edgebid.api.Problem;
 import io.edgebid.api.ProblemType;
 import io.edgebid.api.PromoteAnswer;
 import io.edgebid.core.proto.ClientReply;
+import io.netty.handler.codec.http.HttpHeaderNames;
 import java.util.function.Function;
 
 /** Turns a reply of the site's leader into a response. */
@@ -18,7 +19,8 @@ final class LeaderReplies {
         if (body instanceof Problem problem) {
             responder.sendProblem(problem);
         } else {
-            responder.sendJson(body);
+            String etag = EntityTags.findTag(reply);
+            (etag == null ? responder : responder.withHeader(HttpHeaderNames.ETAG, etag)).sendJson(body);
         }
     }
 

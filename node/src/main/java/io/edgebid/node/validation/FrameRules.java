@@ -151,6 +151,7 @@ final class FrameRules {
             entry(".unchecked_positions", 64),
             entry("WitnessReply.site_ids", Directory.MAX_SITE_COUNT),
             entry(".quotas", 64),
+            entry("VersionCondition.versions", ApiLimits.MAX_ETAG_COUNT),
             entry("TaskDiff.fields", 64),
             entry("CandidateView.further_shortages", FRAME_BOUNDED),
             entry(".kinds", 256),

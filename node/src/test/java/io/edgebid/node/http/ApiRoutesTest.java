@@ -182,7 +182,7 @@ class ApiRoutesTest {
         server.replyFactory = request -> ClientReply.newBuilder()
                 .setTask(createTask(request.getCancelTaskId()).setState(TaskState.TASK_STATE_CANCELLED));
         assertThat(server.sendRequest("DELETE /v1/tasks/a", "").body())
-                .startsWith("{\"id\":\"a\",\"state\":\"cancelled\",\"site\":null,\"machine\":null,");
+                .startsWith("{\"id\":\"a\",\"etag\":null,\"state\":\"cancelled\",\"site\":null,\"machine\":null,");
     }
 
     @Test
