@@ -29,12 +29,8 @@ public sealed interface Effect {
     /** The task has stopped at its source, after a placement that was preparing. */
     record HandedOver(Allocation winner) implements Effect {}
 
-    /** {@code refusedRequest} is null unless it was open, and the source was never asked to stop. */
-    record WinnerDropped(
-            Allocation winner,
-            DropCause cause,
-            String detail,
-            @Nullable Request refusedRequest) implements Effect {}
+    /** {@code detail} is only shown. */
+    record WinnerDropped(Allocation winner, String detail) implements Effect {}
 
     record Resumed(Allocation source) implements Effect {}
 

@@ -63,5 +63,8 @@ public interface Facts {
     /** Returns a value that the mean round trip is very unlikely to be under. */
     long getMinRttNanos(String site);
 
+    /** Returns whether a round trip that began at or after {@code sinceNanos} puts the winner within its latency limit. */
+    boolean isVerifiedWithinLimit(Allocation winner, long sinceNanos);
+
     long getResendDelayNanos(String site);
 }

@@ -26,11 +26,7 @@ public record Preconditions(Task task, Progress progress, Facts facts, long nowN
     /** The request repeats the declared version, which is at {@code allocation}. */
     record AnswerUnchanged(Allocation allocation, Start start) implements Verdict {}
 
-    /** The winner that is preparing the task suits the request. Another site than the origin would need a fresh sample. */
-    record AdoptWinner(Allocation winner) implements Verdict {}
-
-    /** Unless {@code freeWinner}, a preparation goes on until the request has another winner, since it may be refused. */
-    record StartSearch(boolean freeWinner) implements Verdict {}
+    record StartSearch() implements Verdict {}
 
     private static final Refuse BUSY = new Refuse(RefusalReason.REFUSAL_REASON_TASK_BUSY);
 
@@ -99,9 +95,8 @@ public record Preconditions(Task task, Progress progress, Facts facts, long nowN
 
     Verdict judgeRequest(Input.Requested input, Goal goal) {
         Allocation source = task.current();
-        Handover handover = task.handover();
         if (goal.cause() == MoveCause.MOVE_CAUSE_SUBMISSION) {
-            return new StartSearch(false);
+            return new StartSearch();
         }
         // Its client has given up, so it must not replace a move that a later request has been promised.
         if (nowNanos - input.firstSentNanos() >= Timing.REQUEST_TIMEOUT) {
@@ -120,7 +115,7 @@ public record Preconditions(Task task, Progress progress, Facts facts, long nowN
         boolean requested = progress.search() != null && progress.search().request() != null;
         if (source == null) {
             // An update may be what lets a pending task fit.
-            return goal.spec() == null || requested ? BUSY : new StartSearch(false);
+            return goal.spec() == null || requested ? BUSY : new StartSearch();
         }
         boolean inPlace = goal.isMetBy(source) && (goal.spec() == null || isRunning(source));
         if (source.contact() == Contact.UNREACHABLE) {
@@ -138,7 +133,7 @@ public record Preconditions(Task task, Progress progress, Facts facts, long nowN
         if (inPlace) {
             return isRunning(source) ? new AnswerInPlace(source) : BUSY;
         }
-        return handover == null ? new StartSearch(false) : judgeTakeover(goal, handover.winner());
+        return new StartSearch();
     }
 
     private boolean isExcluded(Input.Requested input, Goal goal) {
@@ -164,20 +159,6 @@ public record Preconditions(Task task, Progress progress, Facts facts, long nowN
                 && source != null
                 && !source.hasReached(Phase.RESTARTING)
                 && !source.getSite().equals(pending.avoidedSite());
-    }
-
-    private Verdict judgeTakeover(Goal goal, Allocation winner) {
-        if (goal.spec() != null) {
-            // Retries would otherwise keep the room from the update that repairs the task.
-            return new StartSearch(
-                    task.findPendingSpec() == null && progress.retries().hasFailedAtSite(winner, nowNanos));
-        }
-        if (goal.target() != null && !goal.isMetBy(winner)) {
-            return new StartSearch(false);
-        }
-        return winner.hasReached(Phase.COMMITTED) && winner.getSite().equals(facts.getOrigin())
-                ? new AdoptWinner(winner.withCause(goal.cause()))
-                : new StartSearch(true);
     }
 
     private boolean isRepeatedUpdate(Goal requested) {

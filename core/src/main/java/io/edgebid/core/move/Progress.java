@@ -25,8 +25,8 @@ public record Progress(
     /** How far the search is; null while its negotiation is open. */
     public sealed interface SearchStep {}
 
-    /** An announcement waits for no commit, so it would overtake the release of {@code replaced} and find that site full. */
-    public record Queued(Allocation.@Nullable Id replaced, long startNanos) implements SearchStep {}
+    /** The negotiation opens at {@code startNanos}, unless the request has taken over a preparation by then. */
+    public record Queued(long startNanos) implements SearchStep {}
 
     /** {@code unlessReady} means that the preparation is skipped only because no report shows the task as ready. */
     public record Stopping(Allocation winner, long awardNanos, Readiness readiness, boolean unlessReady)

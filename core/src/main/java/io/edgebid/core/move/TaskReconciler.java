@@ -61,7 +61,7 @@ import org.jspecify.annotations.Nullable;
  * each allocation gets the command that leads from its observed phase to its desired one, unless that was sent recently.
  * So a lost message or a new leader needs no rule of its own.
  *
- * <p>A request is refused only while its task has not been asked to stop or start.
+ * <p>Once a request has a winner, only the end of its task refuses it.
  */
 public final class TaskReconciler {
     /** A stop that began late gets this long first, so that a busy origin's ordinary moves stay quick stops. */
@@ -134,9 +134,11 @@ public final class TaskReconciler {
         if (handover != null && handover.stage() == Stage.QUICK_STOP && search == null) {
             // An earlier leader has asked the source to stop, and the winner's hold is of unknown age.
             Allocation winner = handover.winner();
-            Goal goal = new Goal(winner.cause(), null, null, null);
-            search = new Search(goal, winner.spec(), Restriction.NONE, request, nowNanos, nowNanos);
-            startHandover(winner, Stage.CUTOVER);
+            search = restoreSearch(winner);
+            // A remote task may have become ready since its last report, and then has not stopped.
+            boolean readinessUnknown = current != null && current.phase() != Phase.READY && !isLocal(current);
+            cutoverNanos = nowNanos + Cutovers.getDefaultMaxPreparation(winner.cause());
+            startHandover(winner, readinessUnknown ? Stage.PREPARING : Stage.CUTOVER);
         }
         applyInput(input);
         advanceSearch();
@@ -150,6 +152,12 @@ public final class TaskReconciler {
         versionCompleted &= getTask().isUpdating();
         instructHosts();
         return new Decision(getTask(), getProgress(), effects, commands, dueNanos);
+    }
+
+    /** Describes the search that has found a stored winner. */
+    private Search restoreSearch(Allocation winner) {
+        Goal goal = new Goal(winner.cause(), null, null, null);
+        return new Search(goal, winner.spec(), Restriction.NONE, request, requestAge.firstSentNanos(), nowNanos);
     }
 
     private void applyInput(Input input) {
@@ -227,22 +235,33 @@ public final class TaskReconciler {
                 effects.add(new Effect.Answered(received, allocation, Start.STARTED, /* unchanged= */ false));
                 pendingMove = null;
             }
-            case AdoptWinner(Allocation winner) -> {
+            case StartSearch() -> {
                 replaceSearch(requested);
-                request = received;
-                cutoverNanos = findPreparationDeadline(requested, winner, 0);
-                Stage cutover = nowNanos < requested.cutoverNanos() ? Stage.CUTOVER : Stage.FORCED_CUTOVER;
-                startHandover(winner, cutoverNanos == Timing.NEVER ? cutover : Stage.PREPARING);
-            }
-            case StartSearch(boolean freeWinner) -> {
-                replaceSearch(requested);
-                if (freeWinner && handover != null) {
-                    Allocation.Id replaced = handover.winner().id();
-                    step = new Queued(replaced, nowNanos + facts.getResendDelayNanos(replaced.site()));
-                    dropWinner(DropCause.REPLACED);
+                if (handover != null) {
+                    delaySearch(requested, handover.winner());
                 }
             }
         }
+    }
+
+    /** A preparation goes on until the request has another winner, since it may be refused. */
+    private void delaySearch(Search requested, Allocation winner) {
+        if (canAdopt(requested, winner)) {
+            // The reply to a prepare measures the round trip.
+            lastSentNanos.keySet().removeIf(Command.Prepare.class::isInstance);
+        } else if (requested.goal().spec() != null
+                && getTask().findPendingSpec() == null
+                && retries.hasFailedAtSite(winner, nowNanos)) {
+            // Retries would keep the room from the update that repairs the task. An announcement would overtake the release.
+            dropWinner(DropCause.REPLACED);
+        } else {
+            return;
+        }
+        step = new Queued(nowNanos + facts.getResendDelayNanos(winner.getSite()));
+    }
+
+    private static boolean canAdopt(Search requested, Allocation winner) {
+        return requested.request() != null && requested.goal().spec() == null && requested.goal().isMetBy(winner);
     }
 
     /** Starts the next of the moves that the task needs although no client or policy asks. */
@@ -285,7 +304,7 @@ public final class TaskReconciler {
     private void replaceSearch(Search next) {
         refuseSearch(RefusalReason.REFUSAL_REASON_TASK_BUSY);
         search = next;
-        step = new Queued(null, Timing.NEVER);
+        step = new Queued(Timing.NEVER);
         requestAge = new RequestAge(next.startNanos(), nowNanos);
     }
 
@@ -298,6 +317,16 @@ public final class TaskReconciler {
             refuseSearch(RefusalReason.REFUSAL_REASON_TASK_ENDED);
         } else if (hasReached(startNanos + Timing.SUSPENSION_DEADLINE)) {
             refuseSearch(RefusalReason.REFUSAL_REASON_DEADLINE_EXCEEDED);
+        } else if (step != null
+                && handover != null
+                && handover.stage() == Stage.PREPARING
+                && canAdopt(search, handover.winner())
+                && facts.isVerifiedWithinLimit(handover.winner(), requestAge.receivedNanos())) {
+            Allocation winner = handover.winner().withCause(search.goal().cause());
+            request = search.request();
+            cutoverNanos = findPreparationDeadline(search, winner, 0);
+            Stage cutover = nowNanos < search.cutoverNanos() ? Stage.CUTOVER : Stage.FORCED_CUTOVER;
+            startHandover(winner, cutoverNanos == Timing.NEVER ? cutover : Stage.PREPARING);
         } else if (step instanceof Queued queued && hasReached(queued.startNanos())) {
             step = null;
             effects.add(new Effect.SearchStarted(search, retries.listFailedWinners(search.spec(), nowNanos)));
@@ -549,11 +578,11 @@ public final class TaskReconciler {
             return;
         }
         Allocation winner = handover.winner();
-        commands.add(new Command.Release(winner.id(), cause == DropCause.REPLACED));
+        commands.add(new Command.Release(winner.id(), false));
         if (current != null && handover.stage() == Stage.PREPARING && cause != DropCause.REPLACED) {
             commands.add(new Command.WithdrawNotice(current.id()));
         }
-        boolean refused = request == null || handover.stage() == Stage.PREPARING || cause == DropCause.TASK_ENDED;
+        boolean refused = request == null || cause == DropCause.TASK_ENDED;
         if (handover.stage() == Stage.QUICK_STOP && refused) {
             refuseSearch(cause.getRefusalReason());
         } else {
@@ -563,9 +592,11 @@ public final class TaskReconciler {
             boolean cut = cause == DropCause.WINNER_UNREACHABLE || cause == DropCause.CAPACITY_LOST;
             retries = retries.withLostWinner(
                     cut && pendingMove != null && pendingMove.onSchedule() ? winner : null, nowNanos);
-            effects.add(new Effect.WinnerDropped(winner, cause, detail, refused ? request : null));
+            effects.add(new Effect.WinnerDropped(winner, detail));
             if (!refused) {
                 answerRequest(winner, Start.FAULT);
+            } else if (request != null) {
+                effects.add(new Effect.Refused(restoreSearch(winner), cause.getRefusalReason()));
             }
             markFault();
         }
@@ -581,10 +612,6 @@ public final class TaskReconciler {
             handleWinnerStatus(handover, status);
         } else if (current != null && current.id().equals(status.id())) {
             handleSourceStatus(current, status);
-        } else if (step instanceof Queued queued
-                && status.id().equals(queued.replaced())
-                && status.observation() instanceof Gone) {
-            step = new Queued(null, Timing.NEVER);
         }
     }
 

@@ -65,31 +65,22 @@ public record Demand(
                 null);
     }
 
-    /**
-     * Returns the demand of an existing task. A recall or a return may only go to {@code origin}, and an update only
-     * where the task's owed move allows.
-     */
+    /** Returns the demand of an existing task that must leave its site. A return may only go to {@code origin}. */
     public static Demand ofTask(TaskRecord task, MoveCause cause, String origin, long deadlineNanos) {
-        boolean homeward = cause == MoveCause.MOVE_CAUSE_RECALL || cause == MoveCause.MOVE_CAUSE_RETURN;
-        boolean update = cause == MoveCause.MOVE_CAUSE_UPDATE;
-        OwedMove owed = update ? task.getOwedMove() : OwedMove.getDefaultInstance();
-        String site = task.getPlacement().getSite();
-        String targetSite = owed.hasTarget() ? owed.getTarget().getSite() : null;
         return new Demand(
-                restrictDistricts(task),
-                task.hasPlacement() && (!update || site.equals(owed.getSourceSite())) ? site : null,
+                restrictDistricts(task.getSpec(), task.getOwedMove()),
+                task.hasPlacement() ? task.getPlacement().getSite() : null,
                 deadlineNanos,
                 cause,
-                homeward ? origin : targetSite,
-                owed.getTarget().hasMachine() ? owed.getTarget().getMachine() : null,
+                cause == MoveCause.MOVE_CAUSE_RETURN ? origin : null,
+                null,
                 task.hasFailures() ? task.getFailures() : null,
                 null);
     }
 
-    /** The districts of an acknowledged update bind the old version too, for as long as that update is owed. */
-    private static TaskSpec restrictDistricts(TaskRecord task) {
-        TaskSpec spec = task.getSpec();
-        List<String> owedDistricts = task.getOwedMove().getSpec().getAllowedDistrictsList();
+    /** The districts of a pending update bind the old version too. */
+    public static TaskSpec restrictDistricts(TaskSpec spec, OwedMove pending) {
+        List<String> owedDistricts = pending.getSpec().getAllowedDistrictsList();
         if (owedDistricts.isEmpty()) {
             return spec;
         }
@@ -98,7 +89,7 @@ public record Demand(
                 : spec.getAllowedDistrictsList().stream()
                         .filter(owedDistricts::contains)
                         .toList();
-        if (common.isEmpty() && task.getOwedMove().getPreparationFailed()) {
+        if (common.isEmpty() && pending.getPreparationFailed()) {
             // The old version would have no site, so its recovery would start the one that has failed.
             return spec;
         }

@@ -1,5 +1,7 @@
 package io.edgebid.core.origin;
 
+import io.edgebid.core.move.Search;
+import org.jspecify.annotations.Nullable;
 import static java.util.Objects.requireNonNullElse;
 
 import io.edgebid.core.leader.EventWriter;
@@ -42,15 +44,15 @@ public final class EventRecorder {
     }
 
     /** {@code preparing} means that the task has not stopped at its source yet. */
-    void recordPlacement(MoveDecision move, Allocation winner, boolean preparing) {
+    void recordPlacement(TaskRecord task, Search search, @Nullable NegotiationResult result, Allocation winner, boolean preparing) {
         recordChange(
                 EventKind.EVENT_KIND_PLACED,
-                move.task(),
+                task,
                 describeLocation(winner)
                         .setPreparing(preparing)
-                        .setMove(describeMove(move).setRttMs(winner.rttMs())));
-        moveStartNanosByTaskId.put(move.task().getSpec().getId(), move.startNanos());
-        stopwatch.recordPlacement(move);
+                        .setMove(describeMove(task, search, result).setRttMs(winner.rttMs())));
+        moveStartNanosByTaskId.put(task.getSpec().getId(), search.startNanos());
+        stopwatch.recordPlacement(task, search);
     }
 
     /** Records that the task has stopped at its source, after a placement that was preparing. */
@@ -66,14 +68,14 @@ public final class EventRecorder {
     }
 
     /** A move that no client is waiting for is retried until it succeeds, so only its first refusal is recorded. */
-    void recordRefusal(MoveDecision move, RefusalReason reason, List<CandidateView> candidates) {
-        String taskId = move.task().getSpec().getId();
-        if (move.requested()
-                || (!TaskTable.hasEnded(move.task())
+    void recordRefusal(TaskRecord task, Search search, @Nullable NegotiationResult result, RefusalReason reason, List<CandidateView> candidates) {
+        String taskId = task.getSpec().getId();
+        if (search.request() != null
+                || (!TaskTable.hasEnded(task)
                         && refusedCausesByTaskId
                                 .computeIfAbsent(taskId, _ -> EnumSet.noneOf(MoveCause.class))
-                                .add(move.cause()))) {
-            MoveTrace.Builder trace = describeMove(move).setReason(reason).addAllCandidates(candidates);
+                                .add(search.goal().cause()))) {
+            MoveTrace.Builder trace = describeMove(task, search, result).setReason(reason).addAllCandidates(candidates);
             writer.appendEvent(
                     EventKind.EVENT_KIND_REFUSED,
                     taskId,
@@ -81,14 +83,6 @@ public final class EventRecorder {
                             .setWaitMicros(trace.getDecisionMicros())
                             .setMove(trace));
         }
-    }
-
-    /** Records the refusal of a request whose winner was lost after the move was decided. */
-    void recordLateRefusal(TaskRecord task, MoveCause cause, RefusalReason reason) {
-        String taskId = task.getSpec().getId();
-        long startNanos = requireNonNullElse(moveStartNanosByTaskId.remove(taskId), context.getStartNanos());
-        recordRefusal(new MoveDecision(task, cause, /* requested= */ true, startNanos, null), reason, List.of());
-        stopwatch.forgetRequest(taskId);
     }
 
     void recordResumption(TaskRecord task, Allocation source) {
@@ -213,19 +207,18 @@ public final class EventRecorder {
         writer.appendEvent(kind, taskId, details);
     }
 
-    private MoveTrace.Builder describeMove(MoveDecision move) {
+    private MoveTrace.Builder describeMove(TaskRecord task, Search search, @Nullable NegotiationResult result) {
         MoveTrace.Builder trace = MoveTrace.newBuilder()
-                .setCause(move.cause())
-                .setFromSite(move.task().getPlacement().getSite())
-                .setPriority(move.task().getSpec().getPriority())
-                .setLatencyLimitMs(move.task().getSpec().getLatencyLimitMs())
-                .setDecisionMicros(Timing.toMicros(context.getAge(move.startNanos())));
-        trace.setAutomatic(!move.requested());
-        NegotiationResult result = move.result();
+                .setCause(search.goal().cause())
+                .setFromSite(task.getPlacement().getSite())
+                .setPriority(search.spec().getPriority())
+                .setLatencyLimitMs(search.spec().getLatencyLimitMs())
+                .setDecisionMicros(Timing.toMicros(context.getAge(search.startNanos())));
+        trace.setAutomatic(search.request() == null);
         return result == null
                 ? trace
                 : trace.setRoundCount(result.roundCount())
-                        .addAllOffers(result.trace().listOffers(move.startNanos()));
+                        .addAllOffers(result.trace().listOffers(search.startNanos()));
     }
 
     private static EventDetails.Builder describeExecution(Placement placement) {

@@ -1,5 +1,6 @@
 package io.edgebid.core.origin;
 
+import io.edgebid.core.move.Search;
 import io.edgebid.core.leader.LeaderContext;
 import io.edgebid.core.leader.MoveDurationListener.Measure;
 import io.edgebid.core.ledger.TaskTable;
@@ -24,21 +25,21 @@ final class MoveStopwatch {
     }
 
     /** An owed move that finds another winner keeps the start of its request. */
-    void recordPlacement(MoveDecision move) {
-        if (!move.requested()) {
+    void recordPlacement(TaskRecord task, Search search) {
+        if (search.request() == null) {
             return;
         }
-        String taskId = move.task().getSpec().getId();
-        if (move.cause() == MoveCause.MOVE_CAUSE_RECALL) {
+        String taskId = task.getSpec().getId();
+        if (search.goal().cause() == MoveCause.MOVE_CAUSE_RECALL) {
             forgetRequest(taskId);
         } else {
             requestsByTaskId.put(
                     taskId,
-                    new Request(move.startNanos(), move.task().getPlacement().getSite()));
+                    new Request(search.startNanos(), task.getPlacement().getSite()));
         }
     }
 
-    void forgetRequest(String taskId) {
+    private void forgetRequest(String taskId) {
         requestsByTaskId.remove(taskId);
     }
 

@@ -122,6 +122,14 @@ record OriginFacts(
     }
 
     @Override
+    public boolean isVerifiedWithinLimit(Allocation winner, long sinceNanos) {
+        return context.isLocal(winner.getSite())
+                || peers.getPeer(winner.getSite())
+                        .getRtt()
+                        .isVerifiedWithin(Timing.fromLatencyLimit(winner.spec().getLatencyLimitMs()), sinceNanos);
+    }
+
+    @Override
     public long getResendDelayNanos(String site) {
         return RESEND_SLACK + (context.isLocal(site) ? 0 : peers.getReplyTimeout(peers.getPeer(site)));
     }

@@ -52,31 +52,14 @@ public final class Placements {
         return task.getOwedMove().hasSpec() && !task.getOwedMove().getSpec().equals(task.getSpec());
     }
 
-    /** Returns whether the task is pending, and its recovery tries the owed version first, since that has not failed. */
-    public static boolean prefersOwedSpec(TaskRecord task) {
-        return !task.hasPlacement()
-                && isOwedNewSpec(task)
-                && !task.getOwedMove().getPreparationFailed();
-    }
-
     /** Returns the spec that a pending task's recovery tries first. */
     public static TaskSpec getRecoverySpec(TaskRecord task) {
-        return prefersOwedSpec(task) ? task.getOwedMove().getSpec() : task.getSpec();
+        return task.hasPlacement() || task.getOwedMove().getPreparationFailed() ? task.getSpec() : getDeclaredSpec(task);
     }
 
-    /** Returns whether the task is owed an update whose request named a site or machine, which a later one lifts. */
-    static boolean isOwedPinnedUpdate(TaskRecord task) {
-        return task.getOwedMove().hasTarget() && !task.getOwedMove().getTarget().getRecall();
-    }
-
-    /** Returns whether a fault delays an update that only one site or machine may take. */
+    /** Returns whether a fault delays an update whose request has named a site or a machine. */
     public static boolean isPinnedUpdateDelayed(TaskRecord task) {
-        return isOwedPinnedUpdate(task) && !TaskCounts.isPreparing(task);
-    }
-
-    public static boolean isAtTarget(Placement placement, MoveTarget target) {
-        return placement.getSite().equals(target.getSite())
-                && (!target.hasMachine() || placement.getMachine() == target.getMachine());
+        return task.getOwedMove().hasTarget() && !task.getOwedMove().getTarget().getRecall() && !TaskCounts.isPreparing(task);
     }
 
     /** For an attempt that cannot be running. If the message is lost, a hold expires and a commitment is reported again. */

@@ -1,5 +1,6 @@
 package io.edgebid.core.origin;
 
+import io.edgebid.core.negotiation.NegotiationResult;
 import static java.util.Objects.requireNonNullElse;
 
 import io.edgebid.core.leader.LeaderContext;
@@ -210,7 +211,7 @@ final class ReconcilerDriver {
             case Effect.Refused(Search search, RefusalReason reason) ->
                 publishRefusal(row, search, closeSearch(entry, search), reason);
             case Effect.Placed(Search search, Allocation winner, boolean preparing) ->
-                events.recordPlacement(describeDecision(row, search, closeSearch(entry, search)), winner, preparing);
+                events.recordPlacement(row, search, findResult(closeSearch(entry, search)), winner, preparing);
             case Effect.Answered(Request request, Allocation allocation, Start start, boolean _) -> {
                 // Only a task that has started has a token and an endpoint that a client may use.
                 Placement started = start == Start.STARTED ? row.getPlacement() : Placement.getDefaultInstance();
@@ -231,16 +232,7 @@ final class ReconcilerDriver {
                         ClientReply.newBuilder().setAnswer(answer).build());
             }
             case Effect.HandedOver(Allocation winner) -> events.recordHandover(taskId, winner);
-            case Effect.WinnerDropped(Allocation winner, DropCause cause, String detail, Request refused) -> {
-                events.recordAbort(taskId, winner, detail);
-                if (refused != null) {
-                    events.recordLateRefusal(row, winner.cause(), cause.getRefusalReason());
-                    requests.answer(
-                            TaskCodec.encodeRequest(refused),
-                            Replies.createRefusal(
-                                    row.getSpec(), cause.getRefusalReason(), refused.roundCount(), List.of()));
-                }
-            }
+            case Effect.WinnerDropped(Allocation winner, String detail) -> events.recordAbort(taskId, winner, detail);
             case Effect.Resumed(Allocation source) -> events.recordResumption(row, source);
             case Effect.SearchStarted _, Effect.AllocationLost _ -> {}
         }
@@ -249,9 +241,10 @@ final class ReconcilerDriver {
     /** {@code closed} is null if the search has asked no site. */
     void publishRefusal(TaskRecord row, Search search, @Nullable SiteSearch closed, RefusalReason reason) {
         List<CandidateView> candidates = closed == null ? List.of() : finder.listCandidates(closed);
-        events.recordRefusal(describeDecision(row, search, closed), reason, candidates);
+        NegotiationResult result = findResult(closed);
+        events.recordRefusal(row, search, result, reason, candidates);
         if (search.request() != null) {
-            int roundCount = closed == null || closed.result == null ? 0 : closed.result.roundCount();
+            int roundCount = result == null ? search.request().roundCount() : result.roundCount();
             requests.answer(
                     TaskCodec.encodeRequest(search.request()),
                     Replies.createRefusal(search.spec(), reason, roundCount, candidates));
@@ -271,14 +264,7 @@ final class ReconcilerDriver {
         return open;
     }
 
-    private static MoveDecision describeDecision(TaskRecord row, Search search, @Nullable SiteSearch closed) {
-        return new MoveDecision(
-                search.goal().spec() == null
-                        ? row
-                        : row.toBuilder().setSpec(search.spec()).build(),
-                search.goal().cause(),
-                search.request() != null,
-                search.startNanos(),
-                closed == null ? null : closed.result);
+    private static @Nullable NegotiationResult findResult(@Nullable SiteSearch closed) {
+        return closed == null ? null : closed.result;
     }
 }

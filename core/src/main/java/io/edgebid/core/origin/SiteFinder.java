@@ -1,5 +1,6 @@
 package io.edgebid.core.origin;
 
+import io.edgebid.core.proto.FailureHistory;
 import static java.util.Objects.requireNonNullElse;
 
 import io.edgebid.core.health.FailureHistories;
@@ -174,41 +175,24 @@ public final class SiteFinder {
         Search search = open.search;
         Goal goal = search.goal();
         TaskRecord row = getRow(open);
-        TaskRecord.Builder announced = row.toBuilder().setSpec(search.spec());
-        if (search.restriction() != Restriction.DISTRICTS_OF_UPDATE) {
-            announced.clearOwedMove();
-        }
-        if (goal.spec() != null) {
-            announced.clearFailures();
-        }
+        FailureHistory.Builder failures = goal.spec() == null ? row.getFailures().toBuilder() : FailureHistory.newBuilder();
         for (Allocation failed : open.avoidedMachines) {
             FailureHistories.addPenalty(
-                    announced.getFailuresBuilder(),
+                    failures,
                     FailureLocation.newBuilder()
                             .setSite(failed.getSite())
                             .setMachine(failed.machine())
                             .build());
         }
-        // A task at its origin has its periodic checkpoints in its reservation alone.
-        Reservation local = context.isLocal(row.getPlacement().getSite())
-                ? context.getLedger()
-                        .getReservations()
-                        .findByHoldId(row.getPlacement().getHoldId())
-                : null;
-        if (local != null
-                && local.getCheckpoint().hasBlob() != row.getCheckpoint().hasBlob()) {
-            announced.setCheckpoint(local.getCheckpoint());
-        }
-        Demand anywhere = Demand.ofTask(announced.build(), goal.cause(), context.getSiteId(), 0);
         Target target = goal.target();
         Demand demand = new Demand(
-                anywhere.spec(),
+                search.restriction() == Restriction.DISTRICTS_OF_UPDATE ? Demand.restrictDistricts(search.spec(), row.getOwedMove()) : search.spec(),
                 goal.avoidedSite(),
                 search.startNanos() + Timing.DECISION_DEADLINE,
                 goal.cause(),
                 target == null ? null : target.site(),
                 target == null ? null : target.machine(),
-                anywhere.failures(),
+                (goal.spec() == null && row.hasFailures()) || !open.avoidedMachines.isEmpty() ? failures.build() : null,
                 null);
         return search.restriction() == Restriction.YIELD_TO_STABLE ? demand.withPreferredSpec(row.getSpec()) : demand;
     }

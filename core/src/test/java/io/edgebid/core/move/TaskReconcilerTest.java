@@ -122,7 +122,7 @@ class TaskReconcilerTest {
         assertThat(seenKinds)
                 .contains((Object[]) Stage.values())
                 .contains((Object[]) Lifecycle.values())
-                .contains((Object[]) DropCause.values())
+                .containsAll(Arrays.stream(DropCause.values()).map(DropCause::getDetail).toList())
                 .contains((Object[]) Effect.Start.values())
                 .contains((Object[]) Input.class.getPermittedSubclasses())
                 .contains((Object[]) Input.Observation.class.getPermittedSubclasses())
@@ -218,7 +218,7 @@ class TaskReconcilerTest {
                 new Input.Suspended(false, 0, 0, false),
                 new Input.Suspended(true, revision, revision, true),
                 new Input.Suspended(false, revision, revision, false),
-                new Input.PreparationFailed(false, "it exited"),
+                new Input.PreparationFailed(false, DropCause.PREPARATION_FAILED.getDetail()),
                 new Input.Active(Service.POSSIBLE, 0, requestId, false),
                 new Input.Active(Service.DOWN, 0, 0, true));
         for (Allocation.Id id : listIds(task)) {
@@ -365,7 +365,6 @@ class TaskReconcilerTest {
             Request answered = switch (effect) {
                 case Effect.Answered placed -> placed.request();
                 case Effect.Refused refused -> refused.search().request();
-                case Effect.WinnerDropped dropped -> dropped.refusedRequest();
                 default -> null;
             };
             if (answered == null) {
@@ -387,8 +386,8 @@ class TaskReconcilerTest {
             } else if (before.request() != null
                     && before.request().idempotencyKey().equals(answered.idempotencyKey())) {
                 check(
-                        after.hasEnded() || before.isPreparing(),
-                        "a request that may have stopped or started its task is not refused",
+                        after.hasEnded(),
+ "only the end of its task refuses a request that has a winner",
                         step);
             }
         }
@@ -471,7 +470,7 @@ class TaskReconcilerTest {
         for (Effect effect : step.decision().effects()) {
             seenKinds.add(effect.getClass());
             if (effect instanceof Effect.WinnerDropped dropped) {
-                seenKinds.add(dropped.cause());
+                seenKinds.add(dropped.detail());
             } else if (effect instanceof Effect.Answered answered) {
                 seenKinds.add(answered.start());
             }
@@ -586,6 +585,11 @@ class TaskReconcilerTest {
         @Override
         public long getMinRttNanos(String site) {
             return site.equals(HOST) && hasFault(Fault.HOST_TOO_FAR) ? Timing.REQUEST_TIMEOUT : 0;
+        }
+
+        @Override
+        public boolean isVerifiedWithinLimit(Allocation winner, long sinceNanos) {
+            return !isSilent(winner.getSite());
         }
 
         @Override

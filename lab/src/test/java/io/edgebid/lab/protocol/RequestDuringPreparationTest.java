@@ -1,5 +1,6 @@
 package io.edgebid.lab.protocol;
 
+import static io.edgebid.lab.simulation.CityFixture.isFrom;
 import static io.edgebid.core.proto.RefusalReason.REFUSAL_REASON_NO_CAPACITY;
 import static io.edgebid.lab.simulation.CityFixture.createTask;
 import static io.edgebid.lab.simulation.CityFixture.hasMessage;
@@ -18,14 +19,6 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A request ends a preparation only once it has another winner. */
 class RequestDuringPreparationTest extends AbstractUpdateTest {
-    private static final class AbortedPreparationException extends RuntimeException {
-        private static final long serialVersionUID = 1;
-
-        AbortedPreparationException() {
-            super("the offload was refused, and has aborted the preparation of another move");
-        }
-    }
-
     @BeforeEach
     void startGuest() {
         startReadyTaskAt(HOST, createTask(TASK));
@@ -106,24 +99,30 @@ class RequestDuringPreparationTest extends AbstractUpdateTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "Known issue: an offload drops an automatic move's winner at another site before it has its own",
-            withExceptions = AbortedPreparationException.class)
+    void offloadTakesOverTheWinnerOfADrain() {
+        drainToSpare();
+
+        assertPreparing(city.offloadTask(ORIGIN, TASK), SPARE);
+
+        assertPreparationCompletesAt(SPARE);
+    }
+
+    @Test
     void refusedOffloadLeavesADrainItsWinner() {
+        drainToSpare();
+        FrameCapture replies = city.interceptFrames(isFrom(SPARE));
+
+        assertThat(city.offloadTask(ORIGIN, TASK).getOutcome()).isEqualTo(Outcome.OUTCOME_REFUSED);
+        replies.stopCapture();
+
+        assertPreparationCompletesAt(SPARE);
+    }
+
+    private void drainToSpare() {
         drainSite(ORIGIN);
         drainSite(HOST);
         city.advanceMillis(3000);
         assertThat(getTask().getMove().getSite()).isEqualTo(SPARE);
-        FrameCapture bids = city.interceptFrames(hasMessage(SiteMessage::hasBid));
-
-        Answer answer = city.offloadTask(ORIGIN, TASK);
-        bids.stopCapture();
-
-        assertThat(awaitGapMillis(1, 30_000)).isLessThan(MAX_TRANSFER_GAP_MILLIS);
-        if (answer.getOutcome() == Outcome.OUTCOME_REFUSED
-                && listEventKinds(TASK).contains(EventKind.EVENT_KIND_PREPARATION_ABORTED)) {
-            throw new AbortedPreparationException();
-        }
     }
 
     private void drainSite(String site) {
