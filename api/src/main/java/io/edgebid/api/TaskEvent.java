@@ -45,7 +45,7 @@ public record TaskEvent(
      * @param decisionMs from the request to the decision
      * @param rttMs to the chosen site; null when refused
      * @param candidates why the nearest sites could not take the task; empty when placed
-     * @param automatic true if no request waited for the decision, as for the retry of an owed move; otherwise null
+     * @param automatic true if no request waited for the decision, as for the retry of a pending move; otherwise null
      */
     public record Move(
             String cause,

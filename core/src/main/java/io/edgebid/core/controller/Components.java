@@ -33,7 +33,7 @@ import io.edgebid.core.peer.PeerTable;
 import io.edgebid.core.peer.Prober;
 import io.edgebid.core.policy.CapacityReclaimer;
 import io.edgebid.core.policy.ClaimSender;
-import io.edgebid.core.policy.Departures;
+import io.edgebid.core.policy.DrainTracker;
 import io.edgebid.core.policy.Drainer;
 import io.edgebid.core.policy.Evacuator;
 import io.edgebid.core.policy.Evictions;
@@ -81,7 +81,7 @@ final class Components {
     final LoadShedder loadShedder;
     final CapacityReclaimer reclaimer;
     final ReturnPlanner returns;
-    final Departures departures;
+    final DrainTracker drainTracker;
     final Drainer drainer;
     final Evacuator evacuator;
 
@@ -130,8 +130,8 @@ final class Components {
         loadShedder = new LoadShedder(context, models, evictions, supervisor);
         reclaimer = new CapacityReclaimer(context, capacity, claims, origin, evictions);
         returns = new ReturnPlanner(context, capacity, shedding, origin, scheduler);
-        departures = new Departures(context, supervisor);
-        drainer = new Drainer(context, evictions, supervisor, departures, quarantines);
+        drainTracker = new DrainTracker(context, supervisor);
+        drainer = new Drainer(context, evictions, supervisor, drainTracker, quarantines);
         evacuator = new Evacuator(context, workers, evictions, drainer);
     }
 }

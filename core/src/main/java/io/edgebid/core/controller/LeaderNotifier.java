@@ -41,8 +41,8 @@ final class LeaderNotifier {
     }
 
     void tick(List<Integer> voters) {
-        boolean becameReady =
-                !ready && components.prober.isSettled(context.getAge(context.getStartNanos()) > silentPeerTimeout);
+        boolean becameReady = !ready
+                && components.prober.arePeersMeasured(context.getAge(context.getStartNanos()) > silentPeerTimeout);
         ready |= becameReady;
         // A rollback that has been detected may not be committed yet, and a successor must then hear of it again.
         boolean waitEnded = !context.isAwaitingPeers() && !context.isReconciling();

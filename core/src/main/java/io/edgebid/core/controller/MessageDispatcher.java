@@ -63,7 +63,7 @@ final class MessageDispatcher {
             case CLAIMS -> components.claimHandler.handleClaims(site, message.getClaims());
             case CLAIM_QUOTES -> components.claimSender.handleQuotes(site, message.getClaimQuotes());
             case FAILURE_REPORT -> components.quarantines.handleReport(message.getFailureReport());
-            case DRAIN -> components.departures.handleMessage(site, message.getDrain());
+            case DRAIN -> components.drainTracker.handleMessage(site, message.getDrain());
             case BODY_NOT_SET -> {}
         }
     }

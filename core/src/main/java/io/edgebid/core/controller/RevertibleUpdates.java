@@ -23,7 +23,7 @@ final class RevertibleUpdates {
         }
         // An unpromoted version that does not work must not replace the one that did.
         boolean working =
-                task.getPlacement().getReady() && task.getFailures().getFailureCount() == 0 && !task.hasOwedMove();
+                task.getPlacement().getReady() && task.getFailures().getFailureCount() == 0 && !task.hasPendingMove();
         if (spec.equals(Placements.getDeclaredSpec(task)) || (isRevertible(task) && !working)) {
             return task;
         }

@@ -3,7 +3,7 @@ package io.edgebid.core.host;
 import io.edgebid.core.leader.LeaderContext;
 import io.edgebid.core.model.Checkpoints;
 import io.edgebid.core.model.FencingToken;
-import io.edgebid.core.proto.Departure;
+import io.edgebid.core.proto.DrainProgress;
 import io.edgebid.core.proto.ExecutionPhase;
 import io.edgebid.core.proto.ExecutionStatus;
 import io.edgebid.core.proto.FailureHistory;
@@ -128,7 +128,7 @@ final class ExecutionRecorder {
             health.recordCompletion(reservation, lastStatus);
         }
         if (!completed) {
-            recordDeparture(reservation);
+            recordDrainProgress(reservation);
         }
         copyCheckpointError(lastStatus, ended);
         boolean suspending = executions.isSuspending(reservation);
@@ -149,28 +149,28 @@ final class ExecutionRecorder {
     }
 
     /** Has a drain follow a task that leaves its machine between two executions, as in its restart backoff. */
-    void recordIdleDeparture(Reservation stored, Reservation changed) {
+    void recordIdleDrainProgress(Reservation stored, Reservation changed) {
         boolean leaving = changed.getMachine() != stored.getMachine()
                 || changed.getState() == ReservationState.RESERVATION_STATE_SUSPENDED
                 || changed.getState() == ReservationState.RESERVATION_STATE_RETURNED;
         if (leaving && stored.getExecutionId() == 0) {
-            recordDeparture(stored);
+            recordDrainProgress(stored);
         }
     }
 
     /** In the transaction of the stop, so that no leader finds the task gone and the drain done. */
-    private void recordDeparture(Reservation reservation) {
+    private void recordDrainProgress(Reservation reservation) {
         if (reservation.getState() != ReservationState.RESERVATION_STATE_CONFIRMED
                 || !context.getLedger().getCapacity().isDraining(reservation.getMachine())) {
             return;
         }
-        Departure.Builder departure = Departure.newBuilder()
+        DrainProgress.Builder progress = DrainProgress.newBuilder()
                 .setHoldId(reservation.getHoldId())
                 .setOrigin(reservation.getOrigin())
                 .setTaskId(reservation.getSpec().getId())
                 .setMachine(reservation.getMachine())
                 .setFencingToken(FencingToken.of(reservation.getEpoch(), reservation.getStartCount()));
-        context.write(LedgerRecord.newBuilder().setPutDeparture(departure));
+        context.write(LedgerRecord.newBuilder().setPutDrainProgress(progress));
     }
 
     /** The first result may clear an earlier placement's error. Another origin gets that with a renewal. */

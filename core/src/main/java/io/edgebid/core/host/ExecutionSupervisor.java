@@ -384,7 +384,7 @@ public final class ExecutionSupervisor {
         Reservation stored = requireNonNull(reservations.findByHoldId(reservation.getHoldId()));
         boolean changed = !reservation.equals(stored);
         if (changed) {
-            recorder.recordIdleDeparture(stored, reservation);
+            recorder.recordIdleDrainProgress(stored, reservation);
             context.writeReservation(builder);
         }
         if (reservation.getExecutionId() != 0) {

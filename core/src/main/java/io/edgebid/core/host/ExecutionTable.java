@@ -120,7 +120,7 @@ final class ExecutionTable {
      * Returns whether a stop could interrupt results. That is assumed of an inherited execution until its worker has reported,
      * and of one that starts from a preparation, which is about to be ready. A machine's silence is no evidence of a stop.
      */
-    boolean mayServe(Reservation reservation) {
+    boolean mayProduceResults(Reservation reservation) {
         boolean prepared = reservation.getExecutionId() != 0
                 && (reservation.getPreparationRevision() != 0 || followsPreparedRelocation(reservation));
         ExecutionProgress progress = findProgress(reservation);

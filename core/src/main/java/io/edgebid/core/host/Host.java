@@ -6,7 +6,7 @@ import io.edgebid.core.ledger.ReservationTable;
 import io.edgebid.core.proto.Attempt;
 import io.edgebid.core.proto.CheckpointRequest;
 import io.edgebid.core.proto.Confirm;
-import io.edgebid.core.proto.Departure;
+import io.edgebid.core.proto.DrainProgress;
 import io.edgebid.core.proto.LateResult;
 import io.edgebid.core.proto.LedgerRecord;
 import io.edgebid.core.proto.Prepare;
@@ -210,9 +210,9 @@ public final class Host {
     /** Frees everything hosted for an origin that an operator has declared permanently stopped. */
     public void removeSite(String origin) {
         lateResults.removeOrigin(origin);
-        for (Departure departure : context.getLedger().listDepartures()) {
-            if (departure.getOrigin().equals(origin)) {
-                context.write(LedgerRecord.newBuilder().setRemoveDepartureHoldId(departure.getHoldId()));
+        for (DrainProgress progress : context.getLedger().listDrainProgress()) {
+            if (progress.getOrigin().equals(origin)) {
+                context.write(LedgerRecord.newBuilder().setRemoveDrainProgressHoldId(progress.getHoldId()));
             }
         }
         for (Reservation reservation : reservations.listHosted(origin)) {

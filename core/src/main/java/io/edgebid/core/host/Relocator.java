@@ -88,7 +88,8 @@ final class Relocator {
         }
         Reservation hold =
                 holds.createHold(running, created -> restarts.assignMachine(created, machine, running.getFailures()));
-        if (executions.mayServe(running) && selector.estimateReadiness(hold).preparationRequired()) {
+        if (executions.mayProduceResults(running)
+                && selector.estimateReadiness(hold).preparationRequired()) {
             Relocation relocation = new Relocation(
                     cause,
                     context.getNowNanos() + Cutovers.getDefaultMaxPreparation(cause),
@@ -135,7 +136,7 @@ final class Relocator {
                 relocationsByExecutionId.remove(executionId);
             } else if (!isUseful(running, relocation.cause)) {
                 abandonMove(running);
-            } else if (!executions.mayServe(running) || context.getNowNanos() >= relocation.cutoverNanos) {
+            } else if (!executions.mayProduceResults(running) || context.getNowNanos() >= relocation.cutoverNanos) {
                 cutOver(running);
             } else if (relocation.precopy.checkpointRequestId() != 0
                     && context.getAge(relocation.requestNanos) >= Timing.REPLY_TIMEOUT) {

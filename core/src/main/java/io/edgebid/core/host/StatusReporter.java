@@ -158,15 +158,16 @@ final class StatusReporter {
 
     private PlacementStatus.Builder describe(Reservation reservation) {
         ExecutionProgress progress = executions.findProgress(reservation);
-        String obstacle = findObstacle(reservation, progress != null);
+        String notReadyReason = findNotReadyReason(reservation, progress != null);
         PlacementStatus.Builder status = PlacementStatuses.describe(
-                        reservation, progress == null ? null : progress.status(), obstacle)
-                .setProgressUnknown(progress == null && obstacle.isEmpty() && executions.isInherited(reservation));
-        if (obstacle.isEmpty() && executions.isUnobserved(reservation.getExecutionId())) {
+                        reservation, progress == null ? null : progress.status(), notReadyReason)
+                .setProgressUnknown(
+                        progress == null && notReadyReason.isEmpty() && executions.isInherited(reservation));
+        if (notReadyReason.isEmpty() && executions.isUnobserved(reservation.getExecutionId())) {
             status.setPhase(PlacementPhase.PLACEMENT_PHASE_STARTED).setProgressUnknown(true);
         }
         status.setMayServe(status.getPhase() != PlacementPhase.PLACEMENT_PHASE_READY
-                && executions.mayServe(reservation)
+                && executions.mayProduceResults(reservation)
                 && !executions.isSuspending(reservation)
                 && !workers.isShuttingDown(reservation.getMachine())
                 && !workers.getShutdowns().isLeaseLossImminent(reservation.getOrigin()));
@@ -196,7 +197,7 @@ final class StatusReporter {
     }
 
     /** Returns why the task produces no results whatever its execution last reported, or an empty string. */
-    private String findObstacle(Reservation reservation, boolean started) {
+    private String findNotReadyReason(Reservation reservation, boolean started) {
         if (!mayAppearReady(reservation)) {
             return "";
         }

@@ -9,7 +9,7 @@ import io.edgebid.core.model.Site;
 import io.edgebid.core.model.Timing;
 import io.edgebid.core.proto.BlobReference;
 import io.edgebid.core.proto.CommitteeState;
-import io.edgebid.core.proto.Departure;
+import io.edgebid.core.proto.DrainProgress;
 import io.edgebid.core.proto.Generation;
 import io.edgebid.core.proto.LateResult;
 import io.edgebid.core.proto.LeaseId;
@@ -73,7 +73,7 @@ public final class Ledger {
     private final Map<String, Generation> grantedGenerations = new LinkedHashMap<>();
     private final Map<String, Generation> heldGenerations = new LinkedHashMap<>();
     private final Map<List<String>, LeaseId> revocations = new LinkedHashMap<>();
-    private final Map<Long, Departure> departuresByHoldId = new LinkedHashMap<>();
+    private final Map<Long, DrainProgress> drainProgressByHoldId = new LinkedHashMap<>();
     private final Map<Long, LateResult> lateResultsByExecutionId = new LinkedHashMap<>();
     private final Map<Long, RelayedResult> relayedResultsById = new LinkedHashMap<>();
     private CommitteeState committeeState = CommitteeState.getDefaultInstance();
@@ -219,9 +219,9 @@ public final class Ledger {
                     rollbackTerm = minimumTerm;
                 }
             }
-            case PUT_DEPARTURE ->
-                departuresByHoldId.put(record.getPutDeparture().getHoldId(), record.getPutDeparture());
-            case REMOVE_DEPARTURE_HOLD_ID -> departuresByHoldId.remove(record.getRemoveDepartureHoldId());
+            case PUT_DRAIN_PROGRESS ->
+                drainProgressByHoldId.put(record.getPutDrainProgress().getHoldId(), record.getPutDrainProgress());
+            case REMOVE_DRAIN_PROGRESS_HOLD_ID -> drainProgressByHoldId.remove(record.getRemoveDrainProgressHoldId());
             case PUT_LATE_RESULT -> putLateResult(record.getPutLateResult());
             case REMOVE_LATE_RESULT_EXECUTION_ID -> removeLateResult(record.getRemoveLateResultExecutionId());
             case PUT_RELAYED_RESULT -> putRelayedResult(record.getPutRelayedResult());
@@ -376,8 +376,8 @@ public final class Ledger {
                         .reduce(0, Math::max);
     }
 
-    public List<Departure> listDepartures() {
-        return List.copyOf(departuresByHoldId.values());
+    public List<DrainProgress> listDrainProgress() {
+        return List.copyOf(drainProgressByHoldId.values());
     }
 
     public List<Integer> listProcessNodes() {
@@ -491,9 +491,9 @@ public final class Ledger {
         untimed.accept(LedgerRecord.newBuilder().setPutDrainState(capacity.getDrainState()));
         capacity.listMachineHealth()
                 .forEach(row -> untimed.accept(LedgerRecord.newBuilder().setPutMachineHealth(row)));
-        departuresByHoldId
+        drainProgressByHoldId
                 .values()
-                .forEach(row -> untimed.accept(LedgerRecord.newBuilder().setPutDeparture(row)));
+                .forEach(row -> untimed.accept(LedgerRecord.newBuilder().setPutDrainProgress(row)));
         lateResultsByExecutionId
                 .values()
                 .forEach(row -> untimed.accept(LedgerRecord.newBuilder().setPutLateResult(row)));

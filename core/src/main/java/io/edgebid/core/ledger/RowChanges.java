@@ -35,7 +35,10 @@ final class RowChanges {
                     TaskRecord::getCheckpoint, TaskRecord.Builder::setCheckpoint, TaskRecord.Builder::clearCheckpoint),
             new Part<>(TaskRecord::getPlacement, TaskRecord.Builder::setPlacement, TaskRecord.Builder::clearPlacement),
             new Part<>(TaskRecord::getRequest, TaskRecord.Builder::setRequest, TaskRecord.Builder::clearRequest),
-            new Part<>(TaskRecord::getOwedMove, TaskRecord.Builder::setOwedMove, TaskRecord.Builder::clearOwedMove),
+            new Part<>(
+                    TaskRecord::getPendingMove,
+                    TaskRecord.Builder::setPendingMove,
+                    TaskRecord.Builder::clearPendingMove),
             new Part<>(
                     TaskRecord::getPreparation,
                     TaskRecord.Builder::setPreparation,

@@ -29,9 +29,9 @@ public final class TaskCounts {
                 : task.getState();
     }
 
-    /** Returns whether the task's owed move waits only for its winner's preparation, its stop or its checkpoint. */
+    /** Returns whether the task's pending move waits only for its winner's preparation, its stop or its checkpoint. */
     public static boolean isPreparing(TaskRecord task) {
-        return task.getOwedMove().getPreparing() && task.getPlacement().getUnreachableSinceUnixMillis() == 0;
+        return task.getPendingMove().getPreparing() && task.getPlacement().getUnreachableSinceUnixMillis() == 0;
     }
 
     public int getPendingCount() {
@@ -47,12 +47,12 @@ public final class TaskCounts {
         return unreachableCount;
     }
 
-    /** Counts the owed moves that a fault delays. */
+    /** Counts the pending moves that a fault delays. */
     public int getDelayedCount() {
         return delayedTaskIds.size() - preparingCount;
     }
 
-    /** Lists the tasks that are owed a move. */
+    /** Lists the tasks that have a pending move. */
     public List<String> listDelayedTaskIds() {
         return List.copyOf(delayedTaskIds);
     }
@@ -67,9 +67,9 @@ public final class TaskCounts {
                 task.getFailures().getFailureCount() > 0 && !task.getPlacement().getReady() ? sign : 0;
         unreachableCount += task.getPlacement().getUnreachableSinceUnixMillis() != 0 ? sign : 0;
         preparingCount += isPreparing(task) ? sign : 0;
-        if (task.hasOwedMove() && sign > 0) {
+        if (task.hasPendingMove() && sign > 0) {
             delayedTaskIds.add(task.getSpec().getId());
-        } else if (task.hasOwedMove()) {
+        } else if (task.hasPendingMove()) {
             delayedTaskIds.remove(task.getSpec().getId());
         }
     }

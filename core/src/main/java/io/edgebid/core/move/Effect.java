@@ -3,7 +3,6 @@ package io.edgebid.core.move;
 import io.edgebid.core.move.Task.Request;
 import io.edgebid.core.proto.RefusalReason;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /** A step of a move that clients can see, or that another part of the origin acts on. It commits together with the task. */
 public sealed interface Effect {

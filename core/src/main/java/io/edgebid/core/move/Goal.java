@@ -24,7 +24,7 @@ public record Goal(
     public record Target(String site, @Nullable Integer machine, boolean recall) {}
 
     /** Returns the goal of a move off {@code source}: to {@code origin} for a recall or a return, and else to any site. */
-    public static Goal ofDeparture(MoveCause cause, @Nullable String source, String origin) {
+    public static Goal ofMoveAway(MoveCause cause, @Nullable String source, String origin) {
         boolean homeward = cause == MoveCause.MOVE_CAUSE_RECALL || cause == MoveCause.MOVE_CAUSE_RETURN;
         return new Goal(cause, null, source, homeward ? new Target(origin, null, true) : null);
     }

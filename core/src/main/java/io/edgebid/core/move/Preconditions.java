@@ -6,7 +6,6 @@ import io.edgebid.core.move.Allocation.Phase;
 import io.edgebid.core.move.Effect.Start;
 import io.edgebid.core.move.Facts.MachineState;
 import io.edgebid.core.move.Goal.Target;
-import io.edgebid.core.move.Task.Handover;
 import io.edgebid.core.move.Task.Request;
 import io.edgebid.core.proto.MoveCause;
 import io.edgebid.core.proto.RefusalReason;
@@ -62,7 +61,7 @@ public record Preconditions(Task task, Progress progress, Facts facts, long nowN
                         && (cause == MoveCause.MOVE_CAUSE_WATERMARK || cause == MoveCause.MOVE_CAUSE_MAKE_ROOM));
     }
 
-    /** Returns whether the task is active at a host that owes no reply about it, during a preparation if {@code preparing}. */
+    /** Returns whether the task is active at a host with no outstanding reply about it, during a preparation if {@code preparing}. */
     boolean isStable(boolean preparing) {
         return task.current() != null
                 && task.current().hasReached(Phase.CONFIRMED)

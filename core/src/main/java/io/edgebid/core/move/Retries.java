@@ -80,7 +80,7 @@ public record Retries(
                     source == null ? Restriction.YIELD_TO_STABLE : Restriction.NONE);
         }
         return new Option(
-                Goal.ofDeparture(cause, source == null ? null : source.getSite(), origin),
+                Goal.ofMoveAway(cause, source == null ? null : source.getSite(), origin),
                 Restriction.DISTRICTS_OF_UPDATE);
     }
 

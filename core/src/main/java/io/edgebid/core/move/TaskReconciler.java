@@ -18,7 +18,6 @@ import io.edgebid.core.move.Input.PreparationFailed;
 import io.edgebid.core.move.Input.Returned;
 import io.edgebid.core.move.Input.Service;
 import io.edgebid.core.move.Input.Suspended;
-import io.edgebid.core.move.Preconditions.AdoptWinner;
 import io.edgebid.core.move.Preconditions.AnswerInPlace;
 import io.edgebid.core.move.Preconditions.AnswerUnchanged;
 import io.edgebid.core.move.Preconditions.Refuse;
@@ -252,7 +251,8 @@ public final class TaskReconciler {
         } else if (requested.goal().spec() != null
                 && getTask().findPendingSpec() == null
                 && retries.hasFailedAtSite(winner, nowNanos)) {
-            // Retries would keep the room from the update that repairs the task. An announcement would overtake the release.
+            // Retries would keep the room from the update that repairs the task. An announcement would overtake the
+            // release.
             dropWinner(DropCause.REPLACED);
         } else {
             return;
@@ -261,7 +261,9 @@ public final class TaskReconciler {
     }
 
     private static boolean canAdopt(Search requested, Allocation winner) {
-        return requested.request() != null && requested.goal().spec() == null && requested.goal().isMetBy(winner);
+        return requested.request() != null
+                && requested.goal().spec() == null
+                && requested.goal().isMetBy(winner);
     }
 
     /** Starts the next of the moves that the task needs although no client or policy asks. */

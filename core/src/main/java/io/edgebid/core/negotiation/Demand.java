@@ -9,7 +9,7 @@ import io.edgebid.core.proto.FailureHistory;
 import io.edgebid.core.proto.LoadReport;
 import io.edgebid.core.proto.MoveCause;
 import io.edgebid.core.proto.MoveTarget;
-import io.edgebid.core.proto.OwedMove;
+import io.edgebid.core.proto.PendingMoveRecord;
 import io.edgebid.core.proto.SubmitTask;
 import io.edgebid.core.proto.TaskRecord;
 import io.edgebid.core.proto.TaskSpec;
@@ -68,7 +68,7 @@ public record Demand(
     /** Returns the demand of an existing task that must leave its site. A return may only go to {@code origin}. */
     public static Demand ofTask(TaskRecord task, MoveCause cause, String origin, long deadlineNanos) {
         return new Demand(
-                restrictDistricts(task.getSpec(), task.getOwedMove()),
+                restrictDistricts(task.getSpec(), task.getPendingMove()),
                 task.hasPlacement() ? task.getPlacement().getSite() : null,
                 deadlineNanos,
                 cause,
@@ -79,15 +79,15 @@ public record Demand(
     }
 
     /** The districts of a pending update bind the old version too. */
-    public static TaskSpec restrictDistricts(TaskSpec spec, OwedMove pending) {
-        List<String> owedDistricts = pending.getSpec().getAllowedDistrictsList();
-        if (owedDistricts.isEmpty()) {
+    public static TaskSpec restrictDistricts(TaskSpec spec, PendingMoveRecord pending) {
+        List<String> pendingDistricts = pending.getSpec().getAllowedDistrictsList();
+        if (pendingDistricts.isEmpty()) {
             return spec;
         }
         List<String> common = spec.getAllowedDistrictsCount() == 0
-                ? owedDistricts
+                ? pendingDistricts
                 : spec.getAllowedDistrictsList().stream()
-                        .filter(owedDistricts::contains)
+                        .filter(pendingDistricts::contains)
                         .toList();
         if (common.isEmpty() && pending.getPreparationFailed()) {
             // The old version would have no site, so its recovery would start the one that has failed.

@@ -1,15 +1,12 @@
 package io.edgebid.core.origin;
 
-import io.edgebid.core.move.Search;
-import org.jspecify.annotations.Nullable;
-import static java.util.Objects.requireNonNullElse;
-
 import io.edgebid.core.leader.EventWriter;
 import io.edgebid.core.leader.LeaderContext;
 import io.edgebid.core.ledger.TaskCounts;
 import io.edgebid.core.ledger.TaskTable;
 import io.edgebid.core.model.Timing;
 import io.edgebid.core.move.Allocation;
+import io.edgebid.core.move.Search;
 import io.edgebid.core.negotiation.NegotiationResult;
 import io.edgebid.core.proto.CandidateView;
 import io.edgebid.core.proto.EventDetails;
@@ -26,6 +23,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** Derives the events of an origin's tasks from its decisions and from the changes to their records. */
 public final class EventRecorder {
@@ -44,7 +42,8 @@ public final class EventRecorder {
     }
 
     /** {@code preparing} means that the task has not stopped at its source yet. */
-    void recordPlacement(TaskRecord task, Search search, @Nullable NegotiationResult result, Allocation winner, boolean preparing) {
+    void recordPlacement(
+            TaskRecord task, Search search, @Nullable NegotiationResult result, Allocation winner, boolean preparing) {
         recordChange(
                 EventKind.EVENT_KIND_PLACED,
                 task,
@@ -68,14 +67,20 @@ public final class EventRecorder {
     }
 
     /** A move that no client is waiting for is retried until it succeeds, so only its first refusal is recorded. */
-    void recordRefusal(TaskRecord task, Search search, @Nullable NegotiationResult result, RefusalReason reason, List<CandidateView> candidates) {
+    void recordRefusal(
+            TaskRecord task,
+            Search search,
+            @Nullable NegotiationResult result,
+            RefusalReason reason,
+            List<CandidateView> candidates) {
         String taskId = task.getSpec().getId();
         if (search.request() != null
                 || (!TaskTable.hasEnded(task)
                         && refusedCausesByTaskId
                                 .computeIfAbsent(taskId, _ -> EnumSet.noneOf(MoveCause.class))
                                 .add(search.goal().cause()))) {
-            MoveTrace.Builder trace = describeMove(task, search, result).setReason(reason).addAllCandidates(candidates);
+            MoveTrace.Builder trace =
+                    describeMove(task, search, result).setReason(reason).addAllCandidates(candidates);
             writer.appendEvent(
                     EventKind.EVENT_KIND_REFUSED,
                     taskId,

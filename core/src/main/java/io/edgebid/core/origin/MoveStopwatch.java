@@ -1,9 +1,9 @@
 package io.edgebid.core.origin;
 
-import io.edgebid.core.move.Search;
 import io.edgebid.core.leader.LeaderContext;
 import io.edgebid.core.leader.MoveDurationListener.Measure;
 import io.edgebid.core.ledger.TaskTable;
+import io.edgebid.core.move.Search;
 import io.edgebid.core.proto.MoveCause;
 import io.edgebid.core.proto.TaskRecord;
 import java.util.HashMap;
@@ -24,7 +24,7 @@ final class MoveStopwatch {
         this.context = context;
     }
 
-    /** An owed move that finds another winner keeps the start of its request. */
+    /** A pending move that finds another winner keeps the start of its request. */
     void recordPlacement(TaskRecord task, Search search) {
         if (search.request() == null) {
             return;
@@ -34,8 +34,7 @@ final class MoveStopwatch {
             forgetRequest(taskId);
         } else {
             requestsByTaskId.put(
-                    taskId,
-                    new Request(search.startNanos(), task.getPlacement().getSite()));
+                    taskId, new Request(search.startNanos(), task.getPlacement().getSite()));
         }
     }
 
@@ -74,7 +73,7 @@ final class MoveStopwatch {
         if (moved && ready) {
             reportDuration(Measure.TIME_TO_READY, task, request.startNanos());
         }
-        if (ready && (moved || !(task.hasPreparation() || task.hasOwedMove()))) {
+        if (ready && (moved || !(task.hasPreparation() || task.hasPendingMove()))) {
             forgetRequest(taskId);
         }
     }

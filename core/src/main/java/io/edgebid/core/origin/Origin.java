@@ -21,7 +21,7 @@ import io.edgebid.core.negotiation.CapacityPolicy;
 import io.edgebid.core.negotiation.Demand;
 import io.edgebid.core.negotiation.Manager;
 import io.edgebid.core.peer.PeerTable;
-import io.edgebid.core.proto.FailedRoomPlan;
+import io.edgebid.core.proto.FailedPreemption;
 import io.edgebid.core.proto.LeaseRequest;
 import io.edgebid.core.proto.MoveCause;
 import io.edgebid.core.proto.MoveTarget;
@@ -392,8 +392,8 @@ public final class Origin implements SiteLeaseGrantor.Listener {
     }
 
     /** Stores the plan in the pending task's row, for later leaders. */
-    public void saveFailedRoomPlan(TaskRecord task, FailedRoomPlan plan) {
-        writer.saveTask(task.toBuilder().setFailedRoomPlan(plan));
+    public void saveFailedPreemption(TaskRecord task, FailedPreemption plan) {
+        writer.saveTask(task.toBuilder().setFailedPreemption(plan));
     }
 
     public SiteFinder getSiteFinder() {

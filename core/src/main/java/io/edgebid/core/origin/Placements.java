@@ -3,7 +3,6 @@ package io.edgebid.core.origin;
 import io.edgebid.core.ledger.TaskCounts;
 import io.edgebid.core.model.Checkpoints;
 import io.edgebid.core.proto.Attempt;
-import io.edgebid.core.proto.MoveTarget;
 import io.edgebid.core.proto.Placement;
 import io.edgebid.core.proto.PlacementPhase;
 import io.edgebid.core.proto.PlacementStatus;
@@ -42,24 +41,29 @@ public final class Placements {
                 .anyMatch(placement -> matches(placement, site, attempt));
     }
 
-    /** Returns the spec that the task has, or is owed. */
+    /** Returns the spec that the task has, or that its pending update has. */
     public static TaskSpec getDeclaredSpec(TaskRecord task) {
-        return task.getOwedMove().hasSpec() ? task.getOwedMove().getSpec() : task.getSpec();
+        return task.getPendingMove().hasSpec() ? task.getPendingMove().getSpec() : task.getSpec();
     }
 
-    /** Returns whether the task is owed an update to another spec. */
-    static boolean isOwedNewSpec(TaskRecordOrBuilder task) {
-        return task.getOwedMove().hasSpec() && !task.getOwedMove().getSpec().equals(task.getSpec());
+    /** Returns whether the task has a pending update to another spec. */
+    static boolean hasPendingUpdate(TaskRecordOrBuilder task) {
+        return task.getPendingMove().hasSpec()
+                && !task.getPendingMove().getSpec().equals(task.getSpec());
     }
 
     /** Returns the spec that a pending task's recovery tries first. */
     public static TaskSpec getRecoverySpec(TaskRecord task) {
-        return task.hasPlacement() || task.getOwedMove().getPreparationFailed() ? task.getSpec() : getDeclaredSpec(task);
+        return task.hasPlacement() || task.getPendingMove().getPreparationFailed()
+                ? task.getSpec()
+                : getDeclaredSpec(task);
     }
 
     /** Returns whether a fault delays an update whose request has named a site or a machine. */
     public static boolean isPinnedUpdateDelayed(TaskRecord task) {
-        return task.getOwedMove().hasTarget() && !task.getOwedMove().getTarget().getRecall() && !TaskCounts.isPreparing(task);
+        return task.getPendingMove().hasTarget()
+                && !task.getPendingMove().getTarget().getRecall()
+                && !TaskCounts.isPreparing(task);
     }
 
     /** For an attempt that cannot be running. If the message is lost, a hold expires and a commitment is reported again. */
@@ -88,7 +92,7 @@ public final class Placements {
 
     /** Returns whether the status of an earlier placement reports the completion of the task's last version. */
     static boolean isEndedByLateStatus(TaskRecord task, PlacementStatus status) {
-        return completesCurrentVersion(task, status) && !isOwedNewSpec(task);
+        return completesCurrentVersion(task, status) && !hasPendingUpdate(task);
     }
 
     static boolean completesCurrentVersion(TaskRecord task, PlacementStatus status) {
@@ -104,7 +108,7 @@ public final class Placements {
     /** Returns whether an acknowledged later version continues from the checkpoint of the completion in {@code status}. */
     static boolean continuesAfterCompletion(TaskRecord task, PlacementStatus status) {
         return !task.hasRequest()
-                && isOwedNewSpec(task)
+                && hasPendingUpdate(task)
                 && status.getCheckpoint().getElapsedMs() < getDeclaredSpec(task).getDurationMs();
     }
 

@@ -1,6 +1,5 @@
 package io.edgebid.core.origin;
 
-import io.edgebid.core.negotiation.NegotiationResult;
 import static java.util.Objects.requireNonNullElse;
 
 import io.edgebid.core.leader.LeaderContext;
@@ -10,7 +9,6 @@ import io.edgebid.core.model.Replies;
 import io.edgebid.core.move.Allocation;
 import io.edgebid.core.move.Command;
 import io.edgebid.core.move.Decision;
-import io.edgebid.core.move.DropCause;
 import io.edgebid.core.move.Effect;
 import io.edgebid.core.move.Effect.Start;
 import io.edgebid.core.move.Facts;
@@ -22,6 +20,7 @@ import io.edgebid.core.move.Search;
 import io.edgebid.core.move.Task;
 import io.edgebid.core.move.Task.Request;
 import io.edgebid.core.move.TaskReconciler;
+import io.edgebid.core.negotiation.NegotiationResult;
 import io.edgebid.core.proto.Answer;
 import io.edgebid.core.proto.CandidateView;
 import io.edgebid.core.proto.ClientReply;

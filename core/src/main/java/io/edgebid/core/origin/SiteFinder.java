@@ -1,6 +1,5 @@
 package io.edgebid.core.origin;
 
-import io.edgebid.core.proto.FailureHistory;
 import static java.util.Objects.requireNonNullElse;
 
 import io.edgebid.core.health.FailureHistories;
@@ -24,6 +23,7 @@ import io.edgebid.core.negotiation.Refusals;
 import io.edgebid.core.proto.Announcement;
 import io.edgebid.core.proto.CandidateView;
 import io.edgebid.core.proto.DeclineReason;
+import io.edgebid.core.proto.FailureHistory;
 import io.edgebid.core.proto.FailureLocation;
 import io.edgebid.core.proto.Placement;
 import io.edgebid.core.proto.RefusalReason;
@@ -175,7 +175,8 @@ public final class SiteFinder {
         Search search = open.search;
         Goal goal = search.goal();
         TaskRecord row = getRow(open);
-        FailureHistory.Builder failures = goal.spec() == null ? row.getFailures().toBuilder() : FailureHistory.newBuilder();
+        FailureHistory.Builder failures =
+                goal.spec() == null ? row.getFailures().toBuilder() : FailureHistory.newBuilder();
         for (Allocation failed : open.avoidedMachines) {
             FailureHistories.addPenalty(
                     failures,
@@ -186,7 +187,9 @@ public final class SiteFinder {
         }
         Target target = goal.target();
         Demand demand = new Demand(
-                search.restriction() == Restriction.DISTRICTS_OF_UPDATE ? Demand.restrictDistricts(search.spec(), row.getOwedMove()) : search.spec(),
+                search.restriction() == Restriction.DISTRICTS_OF_UPDATE
+                        ? Demand.restrictDistricts(search.spec(), row.getPendingMove())
+                        : search.spec(),
                 goal.avoidedSite(),
                 search.startNanos() + Timing.DECISION_DEADLINE,
                 goal.cause(),

@@ -24,7 +24,7 @@ import io.edgebid.core.proto.CutoverDeadline;
 import io.edgebid.core.proto.MoveCause;
 import io.edgebid.core.proto.MoveTarget;
 import io.edgebid.core.proto.OpenRequest;
-import io.edgebid.core.proto.OwedMove;
+import io.edgebid.core.proto.PendingMoveRecord;
 import io.edgebid.core.proto.Placement;
 import io.edgebid.core.proto.Preparation;
 import io.edgebid.core.proto.TaskRecord;
@@ -62,7 +62,7 @@ record TaskCodec(LeaderContext context, SiteLeaseGrantor leases) {
                 stableSpec,
                 row.getEpoch(),
                 row.getVersionCompleted(),
-                row.hasOwedMove() ? decodePendingMove(row.getOwedMove()) : null,
+                row.hasPendingMove() ? decodePendingMove(row.getPendingMove()) : null,
                 current,
                 row.hasSource() ? decodeAllocation(row.getSource(), stableSpec, 0) : null,
                 handover,
@@ -87,7 +87,7 @@ record TaskCodec(LeaderContext context, SiteLeaseGrantor leases) {
                             case COMPLETED, COMPLETED_ELSEWHERE -> TaskState.TASK_STATE_COMPLETED;
                         })
                 .clearPreviousSpec()
-                .clearOwedMove()
+                .clearPendingMove()
                 .clearPlacement()
                 .clearSource()
                 .clearPreparation()
@@ -100,7 +100,7 @@ record TaskCodec(LeaderContext context, SiteLeaseGrantor leases) {
             encoded.setPreviousSpec(task.stableSpec());
         }
         if (task.pendingMove() != null) {
-            encoded.setOwedMove(encodePendingMove(task.pendingMove()));
+            encoded.setPendingMove(encodePendingMove(task.pendingMove()));
         }
         if (task.previous() != null) {
             encoded.setSource(encodeAllocation(task.previous(), row));
@@ -145,7 +145,7 @@ record TaskCodec(LeaderContext context, SiteLeaseGrantor leases) {
             // The failures may have been those of the previous model or parameters.
             encoded.clearFailures();
         }
-        encoded.clearFailedRoomPlan();
+        encoded.clearFailedPreemption();
         if (!context.isLocal(placement.getSite())) {
             leases.openGeneration(placement.getSite());
             if (encoded.getSpec().getOriginLeaseRequired()) {
@@ -231,28 +231,28 @@ record TaskCodec(LeaderContext context, SiteLeaseGrantor leases) {
         return id.equals(decodeId(placement));
     }
 
-    private PendingMove decodePendingMove(OwedMove owed) {
+    private PendingMove decodePendingMove(PendingMoveRecord stored) {
         Goal goal = decodeGoal(
-                owed.getCause(),
-                owed.hasSpec() ? owed.getSpec() : null,
-                owed.getSourceSite(),
-                owed.hasTarget() ? owed.getTarget() : null);
-        return new PendingMove(goal, owed.getPreparing(), owed.getPreparationFailed());
+                stored.getCause(),
+                stored.hasSpec() ? stored.getSpec() : null,
+                stored.getSourceSite(),
+                stored.hasTarget() ? stored.getTarget() : null);
+        return new PendingMove(goal, stored.getPreparing(), stored.getPreparationFailed());
     }
 
-    private static OwedMove.Builder encodePendingMove(PendingMove pending) {
+    private static PendingMoveRecord.Builder encodePendingMove(PendingMove pending) {
         Goal goal = pending.goal();
-        OwedMove.Builder owed = OwedMove.newBuilder()
+        PendingMoveRecord.Builder stored = PendingMoveRecord.newBuilder()
                 .setCause(goal.cause())
                 .setSourceSite(requireNonNullElse(goal.avoidedSite(), ""))
                 .setPreparing(pending.onSchedule())
                 .setPreparationFailed(pending.specFailed());
         if (goal.spec() == null) {
-            return owed;
+            return stored;
         }
         return goal.target() == null
-                ? owed.setSpec(goal.spec())
-                : owed.setSpec(goal.spec()).setTarget(encodeTarget(goal.target()));
+                ? stored.setSpec(goal.spec())
+                : stored.setSpec(goal.spec()).setTarget(encodeTarget(goal.target()));
     }
 
     private Request decodeRequest(OpenRequest open, Allocation winner) {
@@ -285,7 +285,7 @@ record TaskCodec(LeaderContext context, SiteLeaseGrantor leases) {
         String avoidedSite = sourceSite.isEmpty() ? null : sourceSite;
         if (target == null) {
             return spec == null
-                    ? Goal.ofDeparture(cause, avoidedSite, context.getSiteId())
+                    ? Goal.ofMoveAway(cause, avoidedSite, context.getSiteId())
                     : new Goal(cause, spec, avoidedSite, null);
         }
         return new Goal(

@@ -40,8 +40,8 @@ public final class TaskViews {
         if (running) {
             view.addAllDeviceIds(placement.getDeviceIdsList());
         }
-        if (task.hasOwedMove()) {
-            view.setDelayedMove(task.getOwedMove().getCause()).setPreparing(TaskCounts.isPreparing(task));
+        if (task.hasPendingMove()) {
+            view.setDelayedMove(task.getPendingMove().getCause()).setPreparing(TaskCounts.isPreparing(task));
         }
         if (task.hasPreparation()) {
             Preparation preparation = task.getPreparation();

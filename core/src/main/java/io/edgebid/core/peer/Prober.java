@@ -105,9 +105,9 @@ public final class Prober {
         NavigableSet<Long> pendingLimitsNanos = new TreeSet<>();
         for (TaskRecord task : context.getLedger().getTasks().listPending()) {
             pendingLimitsNanos.add(Timing.fromLatencyLimit(task.getSpec().getLatencyLimitMs()));
-            if (task.getOwedMove().hasSpec()) {
+            if (task.getPendingMove().hasSpec()) {
                 pendingLimitsNanos.add(
-                        Timing.fromLatencyLimit(task.getOwedMove().getSpec().getLatencyLimitMs()));
+                        Timing.fromLatencyLimit(task.getPendingMove().getSpec().getLatencyLimitMs()));
             }
         }
         int probeCount = 0;
@@ -185,12 +185,12 @@ public final class Prober {
     }
 
     /** Returns whether every candidate is measured, optionally ignoring those that do not reply. */
-    public boolean isSettled(boolean ignoreSilent) {
+    public boolean arePeersMeasured(boolean ignoreSilent) {
         if (peers.isSurveyRequired() && peers.getCandidates().isEmpty()) {
             return false;
         }
         return peers.getCandidates().stream()
-                .allMatch(peer -> peer.getRtt().isSettled() || (ignoreSilent && peers.isSilent(peer)));
+                .allMatch(peer -> peer.getRtt().hasConverged() || (ignoreSilent && peers.isSilent(peer)));
     }
 
     private boolean isReportDue(Peer peer) {
@@ -204,7 +204,7 @@ public final class Prober {
         if (peer.getSilenceNanos(context.getNowNanos()) > 0) {
             return age >= Timing.LEADER_CHANGE_TIMEOUT && peers.isSilent(peer);
         }
-        if (!rtt.isSettled() || rtt.getOutlierCount() > SLOW_OUTLIER_COUNT) {
+        if (!rtt.hasConverged() || rtt.getOutlierCount() > SLOW_OUTLIER_COUNT) {
             return true;
         }
         if (rtt.getOutlierCount() > 0) {

@@ -104,7 +104,7 @@ public final class RttEstimator {
     }
 
     /** Returns whether more samples are unlikely to lower the upper bound by much. */
-    boolean isSettled() {
+    boolean hasConverged() {
         // A sample at the bottom of a wide window suggests that the load that widened it has ended.
         return isMeasured()
                 && (!isWide()

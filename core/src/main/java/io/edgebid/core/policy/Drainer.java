@@ -7,7 +7,7 @@ import io.edgebid.core.ledger.Capacity;
 import io.edgebid.core.ledger.ReservationTable;
 import io.edgebid.core.negotiation.Demand;
 import io.edgebid.core.proto.BlockedTaskView;
-import io.edgebid.core.proto.Departure;
+import io.edgebid.core.proto.DrainProgress;
 import io.edgebid.core.proto.DrainRequest;
 import io.edgebid.core.proto.DrainState;
 import io.edgebid.core.proto.DrainView;
@@ -39,7 +39,7 @@ public final class Drainer {
     private final LeaderContext context;
     private final Evictions evictions;
     private final ExecutionSupervisor supervisor;
-    private final Departures departures;
+    private final DrainTracker drainTracker;
     private final Quarantines quarantines;
     private final Capacity capacity;
     private final ReservationTable reservations;
@@ -51,9 +51,9 @@ public final class Drainer {
             LeaderContext context,
             Evictions evictions,
             ExecutionSupervisor supervisor,
-            Departures departures,
+            DrainTracker drainTracker,
             Quarantines quarantines) {
-        this.departures = departures;
+        this.drainTracker = drainTracker;
         this.quarantines = quarantines;
         this.context = context;
         this.evictions = evictions;
@@ -97,19 +97,19 @@ public final class Drainer {
         }
         Set<Long> remainingHoldIds =
                 remaining.stream().map(Reservation::getHoldId).collect(Collectors.toSet());
-        List<Departure> loading = context.getLedger().listDepartures().stream()
-                .filter(departure -> isIncluded.test(departure.getMachine())
-                        && capacity.isDraining(departure.getMachine())
-                        && !remainingHoldIds.contains(departure.getHoldId()))
+        List<DrainProgress> loading = context.getLedger().listDrainProgress().stream()
+                .filter(progress -> isIncluded.test(progress.getMachine())
+                        && capacity.isDraining(progress.getMachine())
+                        && !remainingHoldIds.contains(progress.getHoldId()))
                 .toList();
-        for (Departure departure : loading) {
-            RefusalReason reason = departures.findRefusalReason(departure);
+        for (DrainProgress progress : loading) {
+            RefusalReason reason = drainTracker.findRefusalReason(progress);
             if (reason != null) {
                 blocked.add(BlockedTaskView.newBuilder()
-                        .setOrigin(departure.getOrigin())
-                        .setTaskId(departure.getTaskId())
-                        .setMachine(departure.getMachine())
-                        .setFailing(departures.isFailing(departure))
+                        .setOrigin(progress.getOrigin())
+                        .setTaskId(progress.getTaskId())
+                        .setMachine(progress.getMachine())
+                        .setFailing(drainTracker.isFailing(progress))
                         .setReason(reason)
                         .build());
             }
@@ -125,7 +125,7 @@ public final class Drainer {
 
     /** Moves each task to another machine of the site, or else asks its origin, and runs {@code afterEach} after each. */
     public void tick(Runnable afterEach) {
-        departures.tick();
+        drainTracker.tick();
         afterEach.run();
         if (capacity.getDrainState().equals(DrainState.getDefaultInstance())) {
             peakTaskCount = 0;
@@ -182,10 +182,10 @@ public final class Drainer {
                 .map(Reservation::getHoldId)
                 .collect(Collectors.toSet());
         return Stream.concat(
-                        context.getLedger().listDepartures().stream()
-                                .filter(departure -> !failedHoldIds.contains(departure.getHoldId()))
-                                .filter(departure -> departures.findRefusalReason(departure) == null)
-                                .map(Departure::getHoldId),
+                        context.getLedger().listDrainProgress().stream()
+                                .filter(progress -> !failedHoldIds.contains(progress.getHoldId()))
+                                .filter(progress -> drainTracker.findRefusalReason(progress) == null)
+                                .map(DrainProgress::getHoldId),
                         remaining.stream()
                                 .filter(reservation ->
                                         (evictions.isOpen(reservation) && !evictions.isAbandoned(reservation))

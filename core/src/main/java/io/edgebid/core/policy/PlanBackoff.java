@@ -4,7 +4,7 @@ import io.edgebid.core.leader.LeaderContext;
 import io.edgebid.core.ledger.TaskTable;
 import io.edgebid.core.model.Timing;
 import io.edgebid.core.origin.Origin;
-import io.edgebid.core.proto.FailedRoomPlan;
+import io.edgebid.core.proto.FailedPreemption;
 import io.edgebid.core.proto.TaskRecord;
 import io.edgebid.core.proto.TaskState;
 import java.util.HashMap;
@@ -29,8 +29,8 @@ final class PlanBackoff {
         this.context = context;
         this.origin = origin;
         for (TaskRecord task : context.getLedger().getTasks().listPending()) {
-            if (task.hasFailedRoomPlan()) {
-                FailedRoomPlan plan = task.getFailedRoomPlan();
+            if (task.hasFailedPreemption()) {
+                FailedPreemption plan = task.getFailedPreemption();
                 failuresByTaskId.put(
                         task.getSpec().getId(),
                         new Failure(
@@ -63,7 +63,7 @@ final class PlanBackoff {
         if (previous != null && attemptNanos <= previous.timeNanos()) {
             return;
         }
-        FailedRoomPlan plan = FailedRoomPlan.newBuilder()
+        FailedPreemption plan = FailedPreemption.newBuilder()
                 .setEvictionCount(previous == null ? evictionCount : Math.min(evictionCount, previous.evictionCount()))
                 .setFailureCount(previous == null ? 1 : previous.failureCount() + 1)
                 .build();
@@ -76,7 +76,7 @@ final class PlanBackoff {
                         plan.getFailureCount(),
                         context.getNowNanos(),
                         delayNanos));
-        origin.saveFailedRoomPlan(task, plan);
+        origin.saveFailedPreemption(task, plan);
     }
 
     private boolean isObsolete(String taskId, Failure failure) {

@@ -19,7 +19,7 @@ import io.edgebid.core.model.Timing;
 import io.edgebid.core.negotiation.NegotiationPolicy;
 import io.edgebid.core.proto.ClientReply;
 import io.edgebid.core.proto.ClientRequest;
-import io.edgebid.core.proto.Departure;
+import io.edgebid.core.proto.DrainProgress;
 import io.edgebid.core.proto.DrainRequest;
 import io.edgebid.core.proto.DrainState;
 import io.edgebid.core.proto.ErrorCode;
@@ -106,7 +106,7 @@ class ControlRequestTest implements Quorum {
                 .setPutDrainState(DrainState.newBuilder().addMachines(0)));
         for (int index = 0; index < 600; index++) {
             context.write(LedgerRecord.newBuilder()
-                    .setPutDeparture(Departure.newBuilder()
+                    .setPutDrainProgress(DrainProgress.newBuilder()
                             .setHoldId(index + 1)
                             .setOrigin(SILENT_SITE.id())
                             .setTaskId("t".repeat(250) + index)));

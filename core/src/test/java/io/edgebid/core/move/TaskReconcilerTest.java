@@ -122,7 +122,9 @@ class TaskReconcilerTest {
         assertThat(seenKinds)
                 .contains((Object[]) Stage.values())
                 .contains((Object[]) Lifecycle.values())
-                .containsAll(Arrays.stream(DropCause.values()).map(DropCause::getDetail).toList())
+                .containsAll(Arrays.stream(DropCause.values())
+                        .map(DropCause::getDetail)
+                        .toList())
                 .contains((Object[]) Effect.Start.values())
                 .contains((Object[]) Input.class.getPermittedSubclasses())
                 .contains((Object[]) Input.Observation.class.getPermittedSubclasses())
@@ -194,8 +196,8 @@ class TaskReconcilerTest {
         String source = task.current() == null ? null : task.current().getSite();
         List<Input> inputs = listSearchResults(state);
         inputs.addAll(List.of(
-                createRequest(state, Goal.ofDeparture(MOVE_CAUSE_OFFLOAD, source, ORIGIN)),
-                createRequest(state, Goal.ofDeparture(MOVE_CAUSE_RECALL, source, ORIGIN)),
+                createRequest(state, Goal.ofMoveAway(MOVE_CAUSE_OFFLOAD, source, ORIGIN)),
+                createRequest(state, Goal.ofMoveAway(MOVE_CAUSE_RECALL, source, ORIGIN)),
                 createRequest(state, new Goal(MOVE_CAUSE_UPDATE, FIRST_SPEC, null, null)),
                 createRequest(state, new Goal(MOVE_CAUSE_UPDATE, SECOND_SPEC, null, null)),
                 new Input.RequestRepeated("another", Timing.NEVER),
@@ -385,10 +387,7 @@ class TaskReconcilerTest {
                         step);
             } else if (before.request() != null
                     && before.request().idempotencyKey().equals(answered.idempotencyKey())) {
-                check(
-                        after.hasEnded(),
- "only the end of its task refuses a request that has a winner",
-                        step);
+                check(after.hasEnded(), "only the end of its task refuses a request that has a winner", step);
             }
         }
         check(expectedKeys.equals(listOpenKeys(after, step.decision().progress())), "no request is forgotten", step);

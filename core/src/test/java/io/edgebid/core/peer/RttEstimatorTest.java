@@ -69,7 +69,7 @@ class RttEstimatorTest {
         assertThat(estimator.getLowerBoundNanos()).isEqualTo(fromMillis(80));
 
         addProbes(1, 10);
-        assertThat(estimator.isSettled()).isFalse();
+        assertThat(estimator.hasConverged()).isFalse();
         addProbes(15, 10);
         assertThat(estimator.getUpperBoundNanos()).isEqualTo(fromMillis(10));
     }

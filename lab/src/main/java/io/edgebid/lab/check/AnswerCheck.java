@@ -133,10 +133,10 @@ record AnswerCheck(RunIndex run, Consumer<Violation> violations) {
                                 .anyMatch(reservation -> !reservation.isHold()
                                         && reservation.line().cause() == Cause.RECOVERY
                                         && new Interval(source.endUs(), untilUs).contains(reservation.getStartUs())))
-                || OwedMove.listMoves(task, run.getClockErrorUs()).stream()
-                        .anyMatch(owed -> !owed.request().equals(offload)
-                                && owed.request().scheduledUs() < untilUs
-                                && owed.mayBeOwedDuring(source, run.getFaults()))
+                || PendingMove.listMoves(task, run.getClockErrorUs()).stream()
+                        .anyMatch(pending -> !pending.request().equals(offload)
+                                && pending.request().scheduledUs() < untilUs
+                                && pending.mayBePendingDuring(source, run.getFaults()))
                 || run.getRoundTrips()
                         .hasChanged(
                                 submit.site(),

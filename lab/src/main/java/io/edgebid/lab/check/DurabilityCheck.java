@@ -46,9 +46,9 @@ record DurabilityCheck(RunIndex run, Consumer<Violation> violations) {
             new DurabilityCheck(new RunIndex(run.getRecord(), settledUs), violations)
                     .checkMissingTasks(task -> !run.isMissingAtEnd(run.getTask(task.id())));
         }
-        List<OwedMove> incompleteMoves = run.getTasks().stream()
+        List<PendingMove> incompleteMoves = run.getTasks().stream()
                 .filter(TaskTimeline::isExpectedToRun)
-                .flatMap(task -> OwedMove.listMoves(task, run.getClockErrorUs()).stream())
+                .flatMap(task -> PendingMove.listMoves(task, run.getClockErrorUs()).stream())
                 .filter(move ->
                         !move.isComplete() && !move.mayBeReplaced(run, run.getEndUs()) && !move.isInProgress(run))
                 .toList();
@@ -251,7 +251,7 @@ record DurabilityCheck(RunIndex run, Consumer<Violation> violations) {
                 && (answer.fencingToken() == null || answer.fencingToken() == execution.fencingToken());
     }
 
-    private void checkIncompleteMove(OwedMove move, SpareCapacity spareCapacity) {
+    private void checkIncompleteMove(PendingMove move, SpareCapacity spareCapacity) {
         long endUs = run.getEndUs();
         Submit submit = move.task().findSubmit();
         if (submit == null) {

@@ -66,8 +66,8 @@ record HoldExpiryCheck(RunIndex run, Consumer<Violation> violations) {
                 .filter(execution -> execution.endUs() + Execution.MAX_STEP_INTERVAL_US >= outage.scheduledUs()
                         && execution.stopUs() >= outage.appliedUs())
                 .isPresent();
-        // An announcement can arrive long after its request was answered, and an owed move has no open request.
-        boolean wasAnnounced = (admission.isHold() || isCommitForOwedMove(task, admission, beforeOutage))
+        // An announcement can arrive long after its request was answered, and a pending move has no open request.
+        boolean wasAnnounced = (admission.isHold() || isCommitForPendingMove(task, admission, beforeOutage))
                 && task.reservations().stream()
                         .anyMatch(other -> other.isHold() && beforeOutage.contains(other.getStartUs()));
         return (admission.isUnrequested() && mayHaveBegunBefore(task, admission, outage))
@@ -107,11 +107,11 @@ record HoldExpiryCheck(RunIndex run, Consumer<Violation> violations) {
     }
 
     /** A leader whose disk has stalled still appends the commit of a hold that it has, and a follower may keep the entry. */
-    private boolean isCommitForOwedMove(TaskTimeline task, Reservation commitment, Interval beforeOutage) {
+    private boolean isCommitForPendingMove(TaskTimeline task, Reservation commitment, Interval beforeOutage) {
         return task.reservations().stream()
                         .anyMatch(hold ->
                                 commitment.line().equals(hold.endLine()) && beforeOutage.contains(hold.getStartUs()))
-                && OwedMove.listMoves(task, run.getClockErrorUs()).stream()
+                && PendingMove.listMoves(task, run.getClockErrorUs()).stream()
                         .anyMatch(move -> move.request().scheduledUs() <= beforeOutage.endUs());
     }
 

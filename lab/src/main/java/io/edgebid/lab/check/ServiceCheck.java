@@ -50,7 +50,7 @@ record ServiceCheck(RunIndex run, Consumer<Violation> violations) {
         long deadlineUs = new CutoverDeadlines(run).computeReleaseDeadlineUs(offload.scheduledUs());
         Interval move = new Interval(offload.scheduledUs(), deadlineUs);
         if (Math.min(releaseUs, run.getEndUs()) > deadlineUs
-                && !new OwedMove(task, offload, run.getClockErrorUs()).mayBeReplaced(run, deadlineUs)
+                && !new PendingMove(task, offload, run.getClockErrorUs()).mayBeReplaced(run, deadlineUs)
                 && !run.isDisrupted(submit.site(), submit.site(), move)
                 && task.reservations().stream()
                         .filter(reservation ->

@@ -73,7 +73,7 @@ class HoldExpiryCheckTest extends CheckerFixture {
     }
 
     @Test
-    void acceptsCommitOfAHoldThatAnOwedMoveTookJustBeforeQuorumLoss() {
+    void acceptsCommitOfAHoldThatAnPendingMoveTookJustBeforeQuorumLoss() {
         record.addPreload("a", 0, 9300, Reason.SUSPENDED)
                 .addConfirmedHold("a", HOST, 4000, 9400)
                 .addSitePause(HOST, 4500, 9000)

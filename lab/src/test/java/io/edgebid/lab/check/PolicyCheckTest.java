@@ -188,7 +188,7 @@ class PolicyCheckTest extends CheckerFixture {
 
     @ParameterizedTest
     @CsvSource({"4000,", "1500, REFUSED_OFFLOAD_MOVED"})
-    void moveStaysOwedOnlyIfItsHostWasCutOffUntilTheStop(double healMs, Rule expectedRule) {
+    void moveStaysPendingOnlyIfItsHostWasCutOffUntilTheStop(double healMs, Rule expectedRule) {
         addMovedTask(Cause.OFFLOAD, HOST, 3000);
         record.addRequest(new Offload(900.0, "moved", ORIGIN), createPlaced(1005, HOST, false))
                 .addPartition(HOST, 1000, healMs)

@@ -55,7 +55,7 @@ class FailedUpdateTest extends AbstractUpdateTest {
     }
 
     @Test
-    void updateThatWasOwedPastItsDeadlineIsStillPrepared() {
+    void updateThatWasPendingPastItsDeadlineIsStillPrepared() {
         stallPreparations(5000);
         city.submitTask(ORIGIN, createTask("filler").setAcceleratorSlots(2));
         assertThat(putTask(createTask(TASK).setModel(NEW_MODEL).setAcceleratorSlots(2))
@@ -93,7 +93,7 @@ class FailedUpdateTest extends AbstractUpdateTest {
 
         Answer answer = putTask(createTask(TASK).setModel(laterModel));
         if (laterModel.equals(NEW_MODEL)) {
-            // It repeats the owed update, which has no winner until its next retry.
+            // It repeats the pending update, which has no winner until its next retry.
             assertRefused(answer, RefusalReason.REFUSAL_REASON_TASK_BUSY);
         } else {
             assertThat(answer.getOutcome()).isEqualTo(Outcome.OUTCOME_PLACED);
@@ -116,7 +116,7 @@ class FailedUpdateTest extends AbstractUpdateTest {
         assertRunningAt(TASK, SPARE);
     }
 
-    /** Leaves the task at its host, with an owed update that has taken {@code move} over. Only that host can prepare. */
+    /** Leaves the task at its host, with a pending update that has taken {@code move} over. Only that host can prepare. */
     private void failMoveAndUpdate(Runnable move) {
         failPreparations(ORIGIN, 100);
         failPreparations(SPARE, 100);

@@ -13,7 +13,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** An owed move whose preparations keep failing blocks no other move of its task. */
+/** A pending move whose preparations keep failing blocks no other move of its task. */
 class FailingPreparationTest extends AbstractUpdateTest {
     private final TaskSpec.Builder brokenVersion = createTask(TASK).setModel("broken");
 
@@ -96,7 +96,7 @@ class FailingPreparationTest extends AbstractUpdateTest {
         "1900, 3000",
         "5000, 0"
     })
-    void drainMovesATaskThatIsOwedARecall(int failureDelayMillis, int drainDelayMillis) {
+    void drainMovesATaskWithAPendingRecall(int failureDelayMillis, int drainDelayMillis) {
         startReadyTaskAt(HOST, createChat());
         failPreparations(ORIGIN, failureDelayMillis);
         assertThat(city.recallTask(ORIGIN, TASK).getPreparing()).isTrue();

@@ -21,7 +21,7 @@ class IdleReservationTest extends AbstractUpdateTest {
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void preparedCapacityIsFreedAndTheMoveStaysOwed(boolean paused) {
+    void preparedCapacityIsFreedAndTheMoveStaysPending(boolean paused) {
         startReadyTaskAt(ORIGIN, createTask(TASK));
         stallPreparations(60_000);
         String winner = city.awaitAnswer(startOffload(TASK, 600_000)).getSite();

@@ -10,7 +10,7 @@ import org.junit.jupiter.api.Test;
 
 class MoveEventTest extends AbstractCutoverTest {
     @Test
-    void onlyTheRetryOfAnOwedMoveIsAutomatic() {
+    void onlyTheRetryOfAPendingMoveIsAutomatic() {
         startReadyTask(createCamera(), HOST, SPARE);
 
         city.listNodes(city.offloadTask(ORIGIN, TASK).getSite()).forEach(SimulatedNode::cutPower);

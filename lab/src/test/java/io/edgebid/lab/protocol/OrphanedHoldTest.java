@@ -59,7 +59,7 @@ class OrphanedHoldTest extends AbstractLongStopTest {
         crashLeaderDuringTheStop(HOST);
         city.partitionSites(HOST);
 
-        assertOwedOffloadCompletes(city.awaitAnswer(reply));
+        assertPendingOffloadCompletes(city.awaitAnswer(reply));
     }
 
     /** At the crash, the move is undecided, decided after 1 s of the stop, or waits only for its confirm. */
@@ -84,7 +84,7 @@ class OrphanedHoldTest extends AbstractLongStopTest {
         voters.forEach(node -> node.restart(DiskState.INTACT));
         city.advanceMillis(8000);
 
-        assertOwedOffloadCompletes(sendRequest(ORIGIN, request).getAnswer());
+        assertPendingOffloadCompletes(sendRequest(ORIGIN, request).getAnswer());
     }
 
     @ParameterizedTest
@@ -122,7 +122,7 @@ class OrphanedHoldTest extends AbstractLongStopTest {
         city.advanceMillis(1400);
         city.getNode(ORIGIN, 0).resume();
 
-        assertOwedOffloadCompletes(city.awaitAnswer(reply));
+        assertPendingOffloadCompletes(city.awaitAnswer(reply));
     }
 
     /** The host gives the stopped task up during the outage, so the task reaches its winner without a source. */
@@ -154,7 +154,7 @@ class OrphanedHoldTest extends AbstractLongStopTest {
         assertThat(answer.getOutcome()).isEqualTo(Outcome.OUTCOME_PLACED);
     }
 
-    private void assertOwedOffloadCompletes(Answer answer) {
+    private void assertPendingOffloadCompletes(Answer answer) {
         assertThat(answer)
                 .as("%s", answer)
                 .extracting(Answer::getOutcome, Answer::getSite, Answer::getStarted)

@@ -128,7 +128,7 @@ class PreparationFaultTest extends AbstractLongStopTest {
     }
 
     @Test
-    void lostPreparesLeaveTheMoveOwed() {
+    void lostPreparesLeaveTheMovePending() {
         startTaskAtOrigin(STOP_MILLIS);
         FrameCapture prepares = city.interceptFrames(hasMessage(SiteMessage::hasPrepare));
 

@@ -1,9 +1,8 @@
 package io.edgebid.lab.protocol;
 
-import static io.edgebid.lab.simulation.CityFixture.isFrom;
 import static io.edgebid.core.proto.RefusalReason.REFUSAL_REASON_NO_CAPACITY;
 import static io.edgebid.lab.simulation.CityFixture.createTask;
-import static io.edgebid.lab.simulation.CityFixture.hasMessage;
+import static io.edgebid.lab.simulation.CityFixture.isFrom;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.edgebid.core.proto.Answer;
@@ -11,11 +10,9 @@ import io.edgebid.core.proto.DrainRequest;
 import io.edgebid.core.proto.EventKind;
 import io.edgebid.core.proto.MoveCause;
 import io.edgebid.core.proto.Outcome;
-import io.edgebid.core.proto.SiteMessage;
 import io.edgebid.lab.simulation.CityFixture.FrameCapture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A request ends a preparation only once it has another winner. */
 class RequestDuringPreparationTest extends AbstractUpdateTest {

@@ -73,7 +73,7 @@ class TrueAnswerTest extends AbstractUpdateTest {
     }
 
     @Test
-    void owedUpdateKeepsItsHost() {
+    void pendingUpdateKeepsItsHost() {
         startReadyTaskAt(ORIGIN, createTask(TASK));
         assertThat(putTask(SubmitTask.newBuilder().setSpec(createTask(TASK)).setHost(HOST))
                         .getPreparing())

@@ -262,7 +262,7 @@ class UpdateCompletionTest extends AbstractUpdateTest {
 
     @ParameterizedTest
     @CsvSource({"false,false", "true,false", "false,true", "true,true"})
-    void lateCompletionStopsTheRerunOfAVersionWhoseUpdateIsOwed(boolean preparationFails, boolean failover) {
+    void lateCompletionStopsTheRerunOfAVersionWhoseUpdateIsPending(boolean preparationFails, boolean failover) {
         RecordedExecution rerun = startRerunAndUpdate(createTask(TASK).setModel("other"), preparationFails);
 
         city.healCuts();

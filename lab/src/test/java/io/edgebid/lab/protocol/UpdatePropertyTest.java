@@ -74,7 +74,7 @@ class UpdatePropertyTest {
         runSeed(seed);
     }
 
-    /** An old version then often completes while its update is owed. */
+    /** An old version then often completes while its update is pending. */
     @ParameterizedTest
     @MethodSource("generateSeeds")
     void completionsDuringSlowPreparationsDropNoAcknowledgedSpec(long seed) {
@@ -110,7 +110,7 @@ class UpdatePropertyTest {
             city.advanceMillis(Math.pow(2000, random.nextDouble()));
         }
         repairFaults();
-        // An owed move backs off for up to 64 s.
+        // A pending move backs off for up to 64 s.
         city.advanceMillis(100_000);
 
         assertThat(Checker.findViolations(city.getSimulation().createRecord(List.of())))

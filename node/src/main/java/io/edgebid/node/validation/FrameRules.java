@@ -182,7 +182,7 @@ final class FrameRules {
             entry(".blobs", FRAME_BOUNDED),
             entry("_hold_ids", FRAME_BOUNDED),
             entry(".checkpoint_requests", FRAME_BOUNDED),
-            entry(".departures", FRAME_BOUNDED),
+            entry(".drain_progress", FRAME_BOUNDED),
             entry(".preparations", FRAME_BOUNDED),
             entry(".blocked_tasks", FRAME_BOUNDED),
             entry(".candidates", FRAME_BOUNDED),

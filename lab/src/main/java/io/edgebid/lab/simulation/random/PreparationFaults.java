@@ -23,7 +23,7 @@ import java.util.random.RandomGenerator;
 
 /** Makes some preparations fail or stall, and gives some requests a cutover deadline that comes before their winner is prepared. */
 final class PreparationFaults {
-    /** More would delay an owed move past the end of the run. */
+    /** More would delay a pending move past the end of the run. */
     private static final int MAX_FAILURE_COUNT_PER_TASK = 3;
 
     /** Above the load time of every model of a {@link RandomScenario}, so that a fault can come at any step. */

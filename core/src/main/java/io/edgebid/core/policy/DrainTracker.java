@@ -7,8 +7,8 @@ import io.edgebid.core.ledger.TaskCounts;
 import io.edgebid.core.ledger.TaskTable;
 import io.edgebid.core.model.Cutovers;
 import io.edgebid.core.model.Timing;
-import io.edgebid.core.proto.Departure;
 import io.edgebid.core.proto.DrainMessage;
+import io.edgebid.core.proto.DrainProgress;
 import io.edgebid.core.proto.FailureHistory;
 import io.edgebid.core.proto.LedgerRecord;
 import io.edgebid.core.proto.RefusalReason;
@@ -26,7 +26,7 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Follows the tasks that a drain has stopped until they work again. Once one has left the site, only its origin knows. */
-public final class Departures {
+public final class DrainTracker {
 
     /** Short against a model's load, which is what a drain waits for. */
     private static final long POLL_INTERVAL = Timing.fromMillis(250);
@@ -41,27 +41,27 @@ public final class Departures {
     private final LeaderContext context;
     private final ExecutionSupervisor supervisor;
     private final Ledger ledger;
-    /** When this leader first saw each departure. */
+    /** When this leader first saw each row. */
     private final Map<Long, Long> startNanosByHoldId = new HashMap<>();
 
     private final Map<String, Reply> repliesByOrigin = new HashMap<>();
 
     private long pollNanos = Timing.NEVER;
 
-    public Departures(LeaderContext context, ExecutionSupervisor supervisor) {
+    public DrainTracker(LeaderContext context, ExecutionSupervisor supervisor) {
         this.supervisor = supervisor;
         this.context = context;
         this.ledger = context.getLedger();
     }
 
     public void handleMessage(String sender, DrainMessage message) {
-        if (message.getDeparturesCount() > 0) {
-            answerQuery(sender, message.getDeparturesList());
+        if (message.getDrainProgressCount() > 0) {
+            answerQuery(sender, message.getDrainProgressList());
             return;
         }
         Set<Long> arrivedHoldIds = Set.copyOf(message.getArrivedHoldIdsList());
-        removeDepartures(
-                departure -> departure.getOrigin().equals(sender) && arrivedHoldIds.contains(departure.getHoldId()));
+        removeDrainProgress(
+                progress -> progress.getOrigin().equals(sender) && arrivedHoldIds.contains(progress.getHoldId()));
         repliesByOrigin.put(
                 sender,
                 new Reply(
@@ -76,15 +76,15 @@ public final class Departures {
             return;
         }
         pollNanos = context.getNowNanos();
-        removeDepartures(departure -> !ledger.getCapacity().isDraining(departure.getMachine())
-                || !context.getDirectory().containsSite(departure.getOrigin())
-                || isGuestReadyHere(departure));
+        removeDrainProgress(progress -> !ledger.getCapacity().isDraining(progress.getMachine())
+                || !context.getDirectory().containsSite(progress.getOrigin())
+                || isGuestReadyHere(progress));
         Map<String, DrainMessage.Builder> queriesByOrigin = new LinkedHashMap<>();
-        for (Departure departure : ledger.listDepartures()) {
-            startNanosByHoldId.putIfAbsent(departure.getHoldId(), context.getNowNanos());
+        for (DrainProgress progress : ledger.listDrainProgress()) {
+            startNanosByHoldId.putIfAbsent(progress.getHoldId(), context.getNowNanos());
             queriesByOrigin
-                    .computeIfAbsent(departure.getOrigin(), _ -> DrainMessage.newBuilder())
-                    .addDepartures(departure);
+                    .computeIfAbsent(progress.getOrigin(), _ -> DrainMessage.newBuilder())
+                    .addDrainProgress(progress);
         }
         queriesByOrigin.forEach(
                 (origin, query) -> context.send(origin, SiteMessage.newBuilder().setDrain(query)));
@@ -92,64 +92,63 @@ public final class Departures {
 
     /** Returns why the task is not merely loading, or null. Waiting would not help such a task, so it holds no other back. */
     @Nullable
-    RefusalReason findRefusalReason(Departure departure) {
-        Reply reply = getReply(departure);
-        if (isOriginSilent(departure) && !isLoadingHere(departure)) {
+    RefusalReason findRefusalReason(DrainProgress progress) {
+        Reply reply = getReply(progress);
+        if (isOriginSilent(progress) && !isLoadingHere(progress)) {
             return RefusalReason.REFUSAL_REASON_SITE_UNREACHABLE;
         }
-        if (reply.unplacedHoldIds().contains(departure.getHoldId())) {
+        if (reply.unplacedHoldIds().contains(progress.getHoldId())) {
             return RefusalReason.REFUSAL_REASON_NO_CAPACITY;
         }
-        if (isFailing(departure)) {
+        if (isFailing(progress)) {
             return RefusalReason.REFUSAL_REASON_TASK_BUSY;
         }
-        return getAge(departure) > Cutovers.MAX_PREPARATION ? RefusalReason.REFUSAL_REASON_DEADLINE_EXCEEDED : null;
+        return getAge(progress) > Cutovers.MAX_PREPARATION ? RefusalReason.REFUSAL_REASON_DEADLINE_EXCEEDED : null;
     }
 
-    boolean isFailing(Departure departure) {
-        return getReply(departure).failingHoldIds().contains(departure.getHoldId());
+    boolean isFailing(DrainProgress progress) {
+        return getReply(progress).failingHoldIds().contains(progress.getHoldId());
     }
 
-    private Reply getReply(Departure departure) {
-        return repliesByOrigin.getOrDefault(departure.getOrigin(), NO_REPLY);
+    private Reply getReply(DrainProgress progress) {
+        return repliesByOrigin.getOrDefault(progress.getOrigin(), NO_REPLY);
     }
 
-    private boolean isOriginSilent(Departure departure) {
-        return Math.min(getAge(departure), context.getAge(getReply(departure).receivedNanos()))
-                > Timing.REQUEST_TIMEOUT;
+    private boolean isOriginSilent(DrainProgress progress) {
+        return Math.min(getAge(progress), context.getAge(getReply(progress).receivedNanos())) > Timing.REQUEST_TIMEOUT;
     }
 
     /** An origin that replies is asked instead, so that it shows the task as ready by the time that the drain is done. */
-    private boolean isGuestReadyHere(Departure departure) {
-        Reservation moved = findMovedReservation(departure);
-        return moved != null && supervisor.isReady(moved) && isOriginSilent(departure);
+    private boolean isGuestReadyHere(DrainProgress progress) {
+        Reservation moved = findMovedReservation(progress);
+        return moved != null && supervisor.isReady(moved) && isOriginSilent(progress);
     }
 
-    private boolean isLoadingHere(Departure departure) {
-        Reservation moved = findMovedReservation(departure);
-        return moved != null && !keepsFailing(moved.getFailures(), departure);
+    private boolean isLoadingHere(DrainProgress progress) {
+        Reservation moved = findMovedReservation(progress);
+        return moved != null && !keepsFailing(moved.getFailures(), progress);
     }
 
     /** Returns the task's reservation if it has moved to another machine of this site. */
-    private @Nullable Reservation findMovedReservation(Departure departure) {
-        Reservation reservation = ledger.getReservations().findByHoldId(departure.getHoldId());
+    private @Nullable Reservation findMovedReservation(DrainProgress progress) {
+        Reservation reservation = ledger.getReservations().findByHoldId(progress.getHoldId());
         return reservation != null
                         && reservation.getState() == ReservationState.RESERVATION_STATE_CONFIRMED
-                        && reservation.getMachine() != departure.getMachine()
+                        && reservation.getMachine() != progress.getMachine()
                 ? reservation
                 : null;
     }
 
-    private void answerQuery(String host, List<Departure> departures) {
+    private void answerQuery(String host, List<DrainProgress> rows) {
         DrainMessage.Builder reply = DrainMessage.newBuilder();
-        for (Departure departure : departures) {
-            TaskRecord task = ledger.getTasks().findById(departure.getTaskId());
-            if (task == null || TaskTable.hasEnded(task) || hasArrived(task, departure)) {
-                reply.addArrivedHoldIds(departure.getHoldId());
+        for (DrainProgress progress : rows) {
+            TaskRecord task = ledger.getTasks().findById(progress.getTaskId());
+            if (task == null || TaskTable.hasEnded(task) || hasArrived(task, progress)) {
+                reply.addArrivedHoldIds(progress.getHoldId());
             } else if (!task.hasPlacement()) {
-                reply.addUnplacedHoldIds(departure.getHoldId());
-            } else if (keepsFailing(task.getFailures(), departure)) {
-                reply.addFailingHoldIds(departure.getHoldId());
+                reply.addUnplacedHoldIds(progress.getHoldId());
+            } else if (keepsFailing(task.getFailures(), progress)) {
+                reply.addFailingHoldIds(progress.getHoldId());
             }
         }
         if (reply.getArrivedHoldIdsCount() > 0) {
@@ -159,27 +158,27 @@ public final class Departures {
         context.send(host, SiteMessage.newBuilder().setDrain(reply));
     }
 
-    private long getAge(Departure departure) {
-        return context.getAge(startNanosByHoldId.computeIfAbsent(departure.getHoldId(), _ -> context.getNowNanos()));
+    private long getAge(DrainProgress progress) {
+        return context.getAge(startNanosByHoldId.computeIfAbsent(progress.getHoldId(), _ -> context.getNowNanos()));
     }
 
     /** The count alone may be of failures before the move, from which the task had recovered. */
-    private static boolean keepsFailing(FailureHistory failures, Departure departure) {
+    private static boolean keepsFailing(FailureHistory failures, DrainProgress progress) {
         return failures.getFailureCount() >= MIN_FAILURE_COUNT
-                && failures.getFencingToken() > departure.getFencingToken();
+                && failures.getFencingToken() > progress.getFencingToken();
     }
 
-    private static boolean hasArrived(TaskRecord task, Departure departure) {
+    private static boolean hasArrived(TaskRecord task, DrainProgress progress) {
         return TaskCounts.getVisibleState(task) == TaskState.TASK_STATE_RUNNING
-                && task.getPlacement().getFencingToken() > departure.getFencingToken()
+                && task.getPlacement().getFencingToken() > progress.getFencingToken()
                 && task.getPlacement().getReady();
     }
 
-    private void removeDepartures(Predicate<Departure> isOver) {
-        for (Departure departure : ledger.listDepartures()) {
-            if (isOver.test(departure)) {
-                startNanosByHoldId.remove(departure.getHoldId());
-                context.write(LedgerRecord.newBuilder().setRemoveDepartureHoldId(departure.getHoldId()));
+    private void removeDrainProgress(Predicate<DrainProgress> isOver) {
+        for (DrainProgress progress : ledger.listDrainProgress()) {
+            if (isOver.test(progress)) {
+                startNanosByHoldId.remove(progress.getHoldId());
+                context.write(LedgerRecord.newBuilder().setRemoveDrainProgressHoldId(progress.getHoldId()));
                 context.endTransaction();
             }
         }

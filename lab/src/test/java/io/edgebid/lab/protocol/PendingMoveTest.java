@@ -18,7 +18,7 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
 /** A move that was answered {@code placed} is completed, however long a fault delays it. */
-class OwedMoveTest extends AbstractProtocolTest {
+class PendingMoveTest extends AbstractProtocolTest {
     @Test
     void offloadIsCompletedAfterTheOriginWasCutOff() {
         city = CityFixture.builder().addSites(ORIGIN, HOST, SPARE).startCity();
@@ -60,7 +60,7 @@ class OwedMoveTest extends AbstractProtocolTest {
     }
 
     @Test
-    void recallReplacesAnOwedOffload() {
+    void recallReplacesAPendingOffload() {
         resumeAtOriginBesideFullHost();
 
         assertPlaced(city.recallTask(ORIGIN, TASK), ORIGIN);

@@ -27,10 +27,10 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** An acknowledged update takes effect once a site has room for it, whatever the old version or an earlier PUT needs. */
-class OwedUpdateTest extends AbstractUpdateTest {
+class PendingUpdateTest extends AbstractUpdateTest {
     private final TaskSpec.Builder newVersion = createTask(TASK).setModel("new");
 
-    OwedUpdateTest() {
+    PendingUpdateTest() {
         stateSize = 100;
     }
 
@@ -86,7 +86,7 @@ class OwedUpdateTest extends AbstractUpdateTest {
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void oldVersionRestartsIfTheOwedOneFitsNowhere(boolean wholeSite) {
+    void oldVersionRestartsIfThePendingOneFitsNowhere(boolean wholeSite) {
         startCity(CityFixture.builder()
                 .addSite(createSiteWithPolicy(ORIGIN, 1, NO_CACHE))
                 .addSite(createSiteWithPolicy(HOST, 3, NO_CACHE)));
@@ -126,7 +126,7 @@ class OwedUpdateTest extends AbstractUpdateTest {
 
     /** The origin has room for either version, but not for both. */
     @Test
-    void recoveryPrefersTheOwedVersion() {
+    void recoveryPrefersThePendingVersion() {
         startCity(CityFixture.builder()
                 .addSite(createSiteWithPolicy(ORIGIN, 1, NO_CACHE))
                 .addSite(createSiteWithPolicy(HOST, 2, NO_CACHE)));
@@ -319,7 +319,7 @@ class OwedUpdateTest extends AbstractUpdateTest {
 
     @ParameterizedTest
     @ValueSource(ints = {0, 5000})
-    void putWithoutAHostLiftsTheHostOfAnOwedUpdate(int putDelayMillis) {
+    void putWithoutAHostLiftsTheHostOfAPendingUpdate(int putDelayMillis) {
         startPinnedUpdate();
         city.advanceMillis(putDelayMillis);
 
@@ -363,7 +363,7 @@ class OwedUpdateTest extends AbstractUpdateTest {
         city.advanceMillis(15_000);
     }
 
-    /** Its recovery need not wait for the host, but the move there stays owed. */
+    /** Its recovery need not wait for the host, but the move there stays pending. */
     @Test
     void pinnedUpdateEndsAtItsHostAfterTheTaskHasRecoveredElsewhere() {
         startReadyTaskAt(SPARE, createTask(TASK));

@@ -12,13 +12,13 @@ import java.util.List;
 import java.util.stream.Stream;
 
 /** An offload or a recall that was answered with {@code started: false}. Its origin owes the move until it has started. */
-record OwedMove(TaskTimeline task, HistoryLine request, long clockErrorUs) {
-    static List<OwedMove> listMoves(TaskTimeline task, long clockErrorUs) {
+record PendingMove(TaskTimeline task, HistoryLine request, long clockErrorUs) {
+    static List<PendingMove> listMoves(TaskTimeline task, long clockErrorUs) {
         return task.requests().stream()
                 .filter(line -> line.event() instanceof MoveRequest
                         && line.answer().isPlaced()
                         && Boolean.FALSE.equals(line.answer().started()))
-                .map(line -> new OwedMove(task, line, clockErrorUs))
+                .map(line -> new PendingMove(task, line, clockErrorUs))
                 .toList();
     }
 
@@ -40,7 +40,7 @@ record OwedMove(TaskTimeline task, HistoryLine request, long clockErrorUs) {
      * Returns whether the origin may still owe the move during {@code execution}. It can miss a start that ends in a fault,
      * and an execution that starts and stops while its site is cut off.
      */
-    boolean mayBeOwedDuring(Execution execution, FaultTimeline faults) {
+    boolean mayBePendingDuring(Execution execution, FaultTimeline faults) {
         return !isDestination(execution.site())
                 && streamCompletions()
                         .noneMatch(completion -> completion.startUs() < execution.startUs()
