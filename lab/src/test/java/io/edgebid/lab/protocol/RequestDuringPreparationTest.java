@@ -2,7 +2,6 @@ package io.edgebid.lab.protocol;
 
 import static io.edgebid.core.proto.RefusalReason.REFUSAL_REASON_NO_CAPACITY;
 import static io.edgebid.lab.simulation.CityFixture.createTask;
-import static io.edgebid.lab.simulation.CityFixture.isFrom;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.edgebid.core.proto.Answer;
@@ -10,7 +9,6 @@ import io.edgebid.core.proto.DrainRequest;
 import io.edgebid.core.proto.EventKind;
 import io.edgebid.core.proto.MoveCause;
 import io.edgebid.core.proto.Outcome;
-import io.edgebid.lab.simulation.CityFixture.FrameCapture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -107,10 +105,11 @@ class RequestDuringPreparationTest extends AbstractUpdateTest {
     @Test
     void refusedOffloadLeavesADrainItsWinner() {
         drainToSpare();
-        FrameCapture replies = city.interceptFrames(isFrom(SPARE));
+        // Too slow for a new placement, and too briefly to drop the winner.
+        city.setRoundTrip(ORIGIN, SPARE, 180);
 
         assertThat(city.offloadTask(ORIGIN, TASK).getOutcome()).isEqualTo(Outcome.OUTCOME_REFUSED);
-        replies.stopCapture();
+        city.setRoundTrip(ORIGIN, SPARE, 10);
 
         assertPreparationCompletesAt(SPARE);
     }

@@ -11,6 +11,7 @@ import io.edgebid.core.proto.Answer;
 import io.edgebid.core.proto.ClientReply;
 import io.edgebid.core.proto.ClientRequest;
 import io.edgebid.core.proto.DrainRequest;
+import io.edgebid.core.proto.SiteMessage;
 import io.edgebid.core.proto.SubmitTask;
 import io.edgebid.lab.check.Execution;
 import io.edgebid.lab.scenario.City.CitySite;
@@ -201,6 +202,21 @@ class WorkingSourceTest extends AbstractUpdateTest {
         assertPreparing(update ? putTask(createCamera().setModel("other")) : city.recallTask(ORIGIN, TASK), ORIGIN);
 
         assertThat(awaitGapMillis(1, 15_000)).isLessThan(MAX_TRANSFER_GAP_MILLIS);
+    }
+
+    @Test
+    void newLeaderPreparesATaskThatHasJustBecomeReady() {
+        startLoadingGuest();
+        city.runUntil(() -> city.listExecutions(TASK).getFirst().wasReady(), 2 * CAMERA_LOAD_MILLIS);
+        FrameCapture suspends = city.interceptFrames(hasMessage(SiteMessage::hasSuspend));
+        var _ = city.startRequest(ORIGIN, ClientRequest.newBuilder().setRecallTaskId(TASK));
+        suspends.awaitFrame();
+
+        city.getLeader(ORIGIN).kill();
+        suspends.stopCapture();
+
+        assertThat(awaitGapMillis(1, 15_000)).isLessThan(MAX_TRANSFER_GAP_MILLIS);
+        assertExecutionSites(TASK, HOST, ORIGIN);
     }
 
     @Test
