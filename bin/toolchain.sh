@@ -69,3 +69,13 @@ require_maven() {
   exit_with_error "building needs Maven $MIN_MAVEN_VERSION or later on PATH:
 $hints"
 }
+
+# Run in the checkout's root. Maven's protobuf plugin keeps the classes of a removed message, which then do not compile.
+delete_outdated_protobuf_classes() {
+  local directory
+  for directory in */target/generated-sources/protobuf; do
+    if [[ -d $directory && -n $(find "${directory%%/*}/src/main" -path '*/protobuf*' -newer "$directory" -print -quit) ]]; then
+      rm -rf "$directory" "${directory%%/*}/target/protobuf-maven-plugin"
+    fi
+  done
+}
