@@ -5,7 +5,7 @@ import multiprocessing
 
 from bench_checks import BenchRecord
 from feature_damages import (EVENT_DAMAGES, HEALTH_DAMAGES, POLICY_DAMAGES, PROCESS_DAMAGES, RECOVERY_DAMAGES, SLOW_LINK_DAMAGES,
-                             STATUS_DAMAGES, SURGE_DAMAGES, UPDATE_DAMAGES)
+                             STATUS_DAMAGES, SURGE_DAMAGES, UPDATE_DAMAGES, quarantine_after_one_failure, select_events)
 from records import SECOND_US, Findings, group_by
 
 PARALLEL_CHECK_COUNT = 4
@@ -160,6 +160,7 @@ def list_damages(record):
                                ("kill", RECOVERY_DAMAGES), ("update", UPDATE_DAMAGES)):
             damages += group.items() if feature in features else ()
         damages += PROCESS_DAMAGES.items() if record.has_processes else ()
+        damages += [("health.needless_quarantine", quarantine_after_one_failure)] if select_events(record, type="failed") else ()
         damages += HEALTH_DAMAGES.items() if record.summary["broken_slots"] else ()
     return damages
 

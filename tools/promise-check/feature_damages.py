@@ -46,6 +46,14 @@ def prolong_processes(record, duration_s):
         report["end_us"] += duration_s * SECOND_US
 
 
+def quarantine_after_one_failure(record):
+    """Quarantines the machine of the session's first failure at the end, and hides every other task's failures."""
+    failure = min(select_events(record, type="failed"), key=lambda event: event["time"])
+    update_rows((event for event in select_events(record, type="failed") if event["task"] != failure["task"]), fencing_token=0)
+    lines = select_rows(record.streams, name="steady", site=failure["site"])[0]["lines"]
+    lines.append({"type": "quarantined", "cursor": "damaged", "time": lines[-1]["time"], "site": failure["site"], "machine": failure["machine"]})
+
+
 def delay_restarts(record):
     record.faults.clear()
     for line in select_rows(itertools.chain(*record.execution_files.values()), event="start"):

@@ -2,9 +2,10 @@
 
 import collections
 import itertools
+import math
 
 from event_checks import get_cause, parse_time_us
-from records import group_by
+from records import STEP_PERIOD_US, group_by
 
 # During one penalty: two tries at a machine, and one after a recall.
 MAX_FAILURE_COUNT = 3
@@ -15,7 +16,8 @@ PENALTY_US = 59_000_000
 # The same on the slowest clock, with time to load and to return.
 MAX_PENALTY_US = 65_000_000
 # An execution works once it has been ready for 5 s, and its host then has to report that.
-WORKING_DURATION_US = 7_000_000
+MIN_WORKING_DURATION_US, REPORT_DELAY_US = 5_000_000, 2_000_000
+WORKING_DURATION_US = MIN_WORKING_DURATION_US + REPORT_DELAY_US
 
 
 def check_health(checker):
@@ -24,7 +26,8 @@ def check_health(checker):
         if event["type"] == "quarantined":
             # A task with several slots cannot tell which of them is broken.
             slots = broken_slots.get(get_machine(event))
-            checker.require(slots and {*(event.get("slots") or slots)} & {*slots}, "health.needless_quarantine", event)
+            checker.require(slots and {*(event.get("slots") or slots)} & {*slots}, "health.needless_quarantine", event,
+                            excuse=has_coincident_failures(checker, event) and "two tasks failed there in turn by chance")
     for decision in itertools.chain(*checker.decisions.values()):
         if (decision["op"], decision["answer"].get("reason")) == ("submit", "no_capacity"):
             checker.require(all(candidate["reason"] not in ("quarantined", "failed") for candidate in decision["answer"]["candidates"]),
@@ -42,6 +45,34 @@ def check_health(checker):
 
 def get_machine(event):
     return event["site"], event["machine"]
+
+
+def has_coincident_failures(checker, quarantine):
+    """Returns whether the executions justify the quarantine of something that is not broken, which no site can know.
+
+    Two tasks must have failed there in turn and then worked elsewhere, and nothing may have worked there once the first had.
+    """
+    time_us = parse_time_us(quarantine)
+
+    def is_there(run):
+        return get_machine(vars(run)) == get_machine(quarantine) and any(
+            not quarantine.get("slots") or {*report["slots"]} & {*quarantine["slots"]}
+            for report in checker.reports_by_execution[run.task, run.fencing_token])
+
+    def find_proof_us(failed):
+        """Returns when the task first worked elsewhere after that execution."""
+        return min((min(run.ready_us + MIN_WORKING_DURATION_US, run.end_us) for run in checker.executions[failed.task]
+                    if run.fencing_token > failed.fencing_token and not is_there(run)
+                    and (run.has_completed or run.end_us - run.ready_us >= MIN_WORKING_DURATION_US)), default=math.inf)
+
+    runs = sorted(filter(is_there, itertools.chain(*checker.executions.values())), key=lambda run: run.start_us)
+    # A node times readiness in steps.
+    failures = [run for run in runs if find_proof_us(run) <= time_us + STEP_PERIOD_US and any(
+        (event["type"], event.get("fencing_token")) == ("failed", run.fencing_token) for event in checker.events[run.task])]
+    return any(first.task != second.task and first.end_us < second.start_us and not any(
+        find_proof_us(first) + REPORT_DELAY_US < run.start_us
+        and min(run.end_us - checker.get_stop_duration_us(run.task), time_us) - run.ready_us > WORKING_DURATION_US for run in runs)
+        for first, second in itertools.combinations(failures, 2))
 
 
 def has_penalty(checker, task_id):
