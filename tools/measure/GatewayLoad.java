@@ -237,8 +237,8 @@ int bindServer(EventLoopGroup loops, Consumer<Channel> initializer) throws Excep
 List<String> prepareNginx(Path directory, int port, String cores) throws Exception {
     String workerCount = new ProcessBuilder("taskset", "-c", cores, "nproc").start().inputReader().readLine();
     Files.writeString(directory.resolve("nginx.conf"), """
-            daemon off; user root; pid nginx.pid; error_log stderr; worker_processes %s; worker_rlimit_nofile 65536;
-            events { worker_connections 32768; }
+            daemon off; user root; pid nginx.pid; error_log stderr; worker_processes %s;
+            events { worker_connections 16384; }
             http { access_log off; server { listen 127.0.0.1:%d reuseport backlog=4096;
               location / { proxy_pass http://127.0.0.1:%d; proxy_http_version 1.1; proxy_buffering off; } } }
             """.formatted(workerCount, port, startPlainServer()));

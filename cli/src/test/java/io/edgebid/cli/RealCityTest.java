@@ -24,6 +24,7 @@ import io.edgebid.lab.scenario.WorkloadEvent;
 import io.edgebid.lab.usage.Counter;
 import io.edgebid.lab.usage.RunUsage;
 import io.edgebid.lab.usage.Usage;
+import io.edgebid.testing.Prerequisites;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -74,6 +75,16 @@ class RealCityTest {
         assertThat(listOffloadAnswers())
                 .allMatch(HistoryLine.Answer::isDefinite)
                 .anyMatch(HistoryLine.Answer::isPlaced);
+    }
+
+    @Test
+    @Tag("slow")
+    void chatDemoStreamsAWholeReplyThroughAShed() throws Exception {
+        Prerequisites.requireUserNamespaces();
+
+        assertThat(commands.runCommand(0, "demo --chat 127.0.0.1:0 --exit --output run"))
+                .containsPattern("\\d \\[moved to market] \\d")
+                .contains("No token was lost or repeated.");
     }
 
     @Test

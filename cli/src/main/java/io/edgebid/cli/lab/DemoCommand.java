@@ -31,7 +31,7 @@ import picocli.CommandLine.Option;
 @Command(
         name = "demo",
         description = "Starts a small real city, runs a burst, checks the result and serves a dashboard.",
-        footer = "%nExamples:%n  edgebid demo --sites 12%n  edgebid demo --exit")
+        footer = "%nExamples:%n  edgebid demo --chat%n  edgebid demo --sites 12%n  edgebid demo --exit")
 public final class DemoCommand implements Callable<Integer> {
     private static final long SEED = 1;
     private static final int REQUEST_COUNT = 48;
@@ -39,8 +39,19 @@ public final class DemoCommand implements Callable<Integer> {
     /** A camera's model loads within 3 s, so the burst finds its tasks ready. */
     private static final ReplayTiming TIMING = new ReplayTiming(4, ReplayTiming.DEFAULT_READY_TIMEOUT_S);
 
-    @Option(names = "--exit", description = "Stop the city after the burst.")
+    @Option(names = "--exit", description = "Stop the city after the burst, or after the first reply.")
     boolean exit;
+
+    @Option(
+            names = "--chat",
+            arity = "0..1",
+            paramLabel = "HOST:PORT",
+            fallbackValue = "127.0.0.1:8000",
+            description =
+                    "Instead of the burst, serve the OpenAI API at this address, and stream replies through sheds."
+                            + " Default: ${FALLBACK-VALUE}. The port 0 selects a free one.")
+    @Nullable
+    String chatAddress;
 
     @Option(
             names = "--sites",
@@ -72,6 +83,15 @@ public final class DemoCommand implements Callable<Integer> {
     public Integer call() throws IOException, InterruptedException {
         Scenario scenario = generateScenario();
         Path directory = output == null ? Files.createTempDirectory("edgebid-demo-") : output;
+        if (chatAddress != null) {
+            return new ChatDemo(outputOptions)
+                    .runDemo(
+                            launchOptions.createLauncher(outputOptions),
+                            new OutputDirectory(directory, overwrite.enabled),
+                            chatAddress,
+                            port,
+                            exit);
+        }
         PrintWriter progress = outputOptions.getTextWriter();
         progress.printf(
                 "%d sites run simulated camera tasks. One gets %d requests in %d ms to start or move a task,%n"
@@ -130,7 +150,9 @@ public final class DemoCommand implements Callable<Integer> {
               bin/edgebid submit my-camera --dir %1$s --site %2$s --kind camera --model detector-s \\
                 --accelerator-slots 1 --memory-mib 1024 --uplink-mbps 8 --latency-limit-ms 100 --duration-s 3600
               bin/edgebid offload my-camera --dir %1$s --site %2$s
-              bin/edgebid shed 5 --dir %1$s --site %2$s\
+              bin/edgebid shed 5 --dir %1$s --site %2$s
+            To stream from an OpenAI client through a shed:
+              bin/edgebid demo --chat\
             """.formatted(clusterDirectory, site, dashboardUrl);
     }
 }

@@ -31,6 +31,10 @@ public record OutputDirectory(Path path, boolean overwrite) {
 
     private static final String MARKER_FILE = ".edgebid-run";
 
+    public Path getClusterDirectory() {
+        return path.resolve(CLUSTER_DIRECTORY);
+    }
+
     /** Creates the directory, or checks that {@link #prepare} would accept it. Deletes nothing. */
     public void reserve() throws IOException {
         if (FileTrees.isMissingOrEmpty(path)) {

@@ -33,8 +33,11 @@ final class AdapterCommands {
                 "-XX:+DisplayVMOutputToStderr",
                 "--sun-misc-unsafe-memory-access=allow",
                 "--enable-native-access=ALL-UNNAMED",
-                // Nothing reads it. It names the directory in /etc to which a distribution's JDK links.
-                "-Dedgebid.jdkSettings=" + findSettingsDirectory(javaHome),
+                // Nothing reads these. They name the directory in /etc to which a distribution's JDK links, and that of
+                // the
+                // jars, which a sandbox would not find in a class path that has spaces.
+                "-DjdkSettings=" + findSettingsDirectory(javaHome),
+                "-Djars=" + findJarDirectory(),
                 "-cp",
                 formatClassPath(),
                 MAIN_CLASS,
@@ -56,14 +59,18 @@ final class AdapterCommands {
         }
     }
 
-    /** An installed node does not have the adapters on its own class path. Their jar lies beside its own. */
-    private static String formatClassPath() {
-        Path jarDirectory = Path.of(URI.create(AdapterCommands.class
+    private static Path findJarDirectory() {
+        return Path.of(URI.create(AdapterCommands.class
                         .getProtectionDomain()
                         .getCodeSource()
                         .getLocation()
                         .toString()))
                 .resolveSibling("");
+    }
+
+    /** An installed node does not have the adapters on its own class path. Their jar lies beside its own. */
+    private static String formatClassPath() {
+        Path jarDirectory = findJarDirectory();
         return Stream.concat(
                         Stream.of(System.getProperty("java.class.path").split(File.pathSeparator, -1))
                                 .map(Path::of),
