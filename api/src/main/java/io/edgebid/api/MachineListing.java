@@ -55,5 +55,12 @@ public record MachineListing(List<Machine> machines) {
             double value, boolean overloaded, @Nullable Integer taskLimit) {}
 
     /** One device of a machine that lists them. A task on several devices leaves no slot of them free. */
-    public record Device(String id, int slots, long freeSlots, boolean quarantined) {}
+    public record Device(
+            String id,
+            int slots,
+            long freeSlots,
+            boolean quarantined,
+            @Nullable String type,
+            @Nullable Integer memoryMib,
+            @Nullable Long freeMemoryMib) {}
 }

@@ -9,7 +9,7 @@ import java.util.Map;
  */
 public record Shortage(String resource, long required, long available, String unit, String scope) {
     private static final Map<String, String> UNITS_BY_RESOURCE =
-            Map.of("accelerator_slots", "slots", "memory", "MiB", "uplink", "Mbit/s");
+            Map.of("accelerator_slots", "slots", "memory", "MiB", "device_memory", "MiB", "uplink", "Mbit/s");
 
     /** {@code reason} is why the site declined. */
     public static Shortage of(String reason, String resource, long required, long available) {

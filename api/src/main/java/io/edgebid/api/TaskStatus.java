@@ -56,7 +56,10 @@ public record TaskStatus(
         @Nullable List<String> allowedDistricts,
 
         @JsonFormat(with = JsonFormat.Feature.READ_UNKNOWN_ENUM_VALUES_AS_NULL) @Nullable
-        OnOriginUnreachable onOriginUnreachable) {
+        OnOriginUnreachable onOriginUnreachable,
+
+        @Nullable Integer deviceMemoryMib,
+        @Nullable DeviceTypes deviceTypes) {
     /**
      * A move to {@code site} and {@code machine}.
      *

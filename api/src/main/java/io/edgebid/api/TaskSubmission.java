@@ -1,5 +1,6 @@
 package io.edgebid.api;
 
+import java.util.Collections;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -14,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param host start at this site, or refuse
  * @param parameters opaque text that only the task's process reads
  * @param onOriginUnreachable null for the origin's default
+ * @param deviceTypes if it has costs, they replace {@code acceleratorSlots}
  */
 public record TaskSubmission(
         String id,
@@ -32,7 +34,9 @@ public record TaskSubmission(
         @Nullable List<String> allowedDistricts,
         @Nullable String host,
         @Nullable String parameters,
-        @Nullable OnOriginUnreachable onOriginUnreachable) {
+        @Nullable OnOriginUnreachable onOriginUnreachable,
+        @Nullable Integer deviceMemoryMib,
+        @Nullable DeviceTypes deviceTypes) {
     public static final int DEFAULT_PRIORITY = 5;
     private static final int MAX_DISTRICT_COUNT = 32;
 
@@ -69,6 +73,53 @@ public record TaskSubmission(
         if (host != null) {
             ApiLimits.checkName("host", host);
         }
+        if (deviceMemoryMib != null) {
+            ApiLimits.checkRange("device_memory_mib", deviceMemoryMib, 0, ApiLimits.MAX_RESOURCE_AMOUNT);
+        }
+        if (deviceTypes != null && deviceTypes.hasCosts()) {
+            acceleratorSlots = Collections.min(deviceTypes.slotCountsByType().values());
+        }
+        if (acceleratorSlots == 0 && (deviceTypes != null || (deviceMemoryMib != null && deviceMemoryMib > 0))) {
+            throw new IllegalArgumentException(
+                    "accelerator_slots must be at least 1 with device_memory_mib or device_types, got 0");
+        }
+    }
+
+    /** Creates a task that needs only slots of its devices. */
+    public TaskSubmission(
+            String id,
+            TaskKind kind,
+            String model,
+            int acceleratorSlots,
+            int memoryMib,
+            int uplinkMbps,
+            double latencyLimitMs,
+            @Nullable Double durationS,
+            @Nullable Integer priority,
+            @Nullable Integer forwardingMbps,
+            @Nullable Integer machine,
+            @Nullable List<String> allowedDistricts,
+            @Nullable String host,
+            @Nullable String parameters,
+            @Nullable OnOriginUnreachable onOriginUnreachable) {
+        this(
+                id,
+                kind,
+                model,
+                acceleratorSlots,
+                memoryMib,
+                uplinkMbps,
+                latencyLimitMs,
+                durationS,
+                priority,
+                forwardingMbps,
+                machine,
+                allowedDistricts,
+                host,
+                parameters,
+                onOriginUnreachable,
+                null,
+                null);
     }
 
     /** Creates a task with a duration and its origin's default for {@code onOriginUnreachable}. */

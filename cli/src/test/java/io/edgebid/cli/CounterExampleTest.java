@@ -146,8 +146,8 @@ class CounterExampleTest {
     }
 
     private static ProcessExecutorConfig.Model createModel(String... command) {
-        return new ProcessExecutorConfig.Model(
-                List.of(command), null, null, null, null, null, null, null, null, null, null, null);
+        return Json.parse(
+                Json.toBytes(Map.of("command", List.of(command))), ProcessExecutorConfig.Model.class, "model");
     }
 
     private PlacementAnswer submitTask(String id, String model) {

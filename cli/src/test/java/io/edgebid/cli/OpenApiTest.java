@@ -9,6 +9,7 @@ import com.networknt.schema.Schema;
 import com.networknt.schema.SchemaLocation;
 import com.networknt.schema.SchemaRegistry;
 import com.networknt.schema.dialect.Dialects;
+import io.edgebid.api.DeviceTypes;
 import io.edgebid.api.DryRunAnswer;
 import io.edgebid.api.ExitCodes;
 import io.edgebid.api.json.Json;
@@ -225,7 +226,7 @@ class OpenApiTest {
                     .toList();
             assertThat(schema.get(schema.has("enum") ? "enum" : "x-extensible-enum"))
                     .hasToString(Json.toText(constants));
-        } else if (type instanceof Class<?> record && record.isRecord()) {
+        } else if (type instanceof Class<?> record && record.isRecord() && record != DeviceTypes.class) {
             Map<String, Type> typesByKey = Stream.of(record.getRecordComponents())
                     .collect(Collectors.toMap(
                             component -> component

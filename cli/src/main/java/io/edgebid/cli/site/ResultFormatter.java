@@ -215,7 +215,11 @@ final class ResultFormatter {
     private static String formatDevices(MachineListing.Machine machine) {
         StringJoiner devices = new StringJoiner(", ", " (", ")").setEmptyValue("");
         Objects.requireNonNullElse(machine.devices(), List.<MachineListing.Device>of())
-                .forEach(device -> devices.add(device.id() + ": " + device.freeSlots() + "/" + device.slots()));
+                .forEach(device -> devices.add(device.id() + (device.type() == null ? "" : " " + device.type()) + ": "
+                        + device.freeSlots() + "/" + device.slots()
+                        + (device.memoryMib() == null
+                                ? ""
+                                : " and " + device.freeMemoryMib() + "/" + device.memoryMib() + " MiB")));
         return devices.toString();
     }
 

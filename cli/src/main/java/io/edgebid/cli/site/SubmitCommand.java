@@ -1,6 +1,7 @@
 package io.edgebid.cli.site;
 
 import io.edgebid.api.ApiLimits;
+import io.edgebid.api.DeviceTypes;
 import io.edgebid.api.DryRunAnswer;
 import io.edgebid.api.ExitCodes;
 import io.edgebid.api.OnOriginUnreachable;
@@ -95,6 +96,19 @@ public final class SubmitCommand extends IdempotentCommand {
                     "Whether it keeps running at a host that cannot reach this site, or restarts here. Default: the site's.")
     private @Nullable OnOriginUnreachable onOriginUnreachable;
 
+    @Option(
+            names = "--device-memory-mib",
+            paramLabel = "N",
+            description = "Memory on its devices, beside its model's. Default: 0.")
+    private @Nullable Integer deviceMemoryMib;
+
+    @Option(
+            names = "--device-types",
+            split = ",",
+            paramLabel = "TYPE[=SLOTS]",
+            description = "The only types of device that it can use, with its slots on each. Default: all.")
+    private @Nullable List<String> deviceTypes;
+
     @Option(names = "--dry-run", description = "Show where the task fits, and why not elsewhere. Changes nothing.")
     private boolean dryRun;
 
@@ -120,7 +134,9 @@ public final class SubmitCommand extends IdempotentCommand {
                 allowedDistricts,
                 host,
                 parameters,
-                onOriginUnreachable);
+                onOriginUnreachable,
+                deviceMemoryMib,
+                deviceTypes == null ? null : DeviceTypes.parseWords(deviceTypes));
         if (dryRun) {
             DryRunAnswer answer = connectToSite(transport).dryRunTask(task).join();
             printResult(answer, DryRunFormatter::formatAnswer);

@@ -4,6 +4,7 @@ import io.edgebid.core.leader.LeaderContext;
 import io.edgebid.core.lease.WorkerLeases;
 import io.edgebid.core.ledger.Capacity;
 import io.edgebid.core.ledger.DeviceUsage;
+import io.edgebid.core.model.DeviceNeeds;
 import io.edgebid.core.model.Readiness;
 import io.edgebid.core.model.Resources;
 import io.edgebid.core.model.Timing;
@@ -204,7 +205,9 @@ public final class ModelTable {
             return null;
         }
         List<List<String>> choices = workers.getCapabilities().runsProcesses(machine)
-                ? capacity.getDeviceUsage(machine).listChoices(spec.getAcceleratorSlots(), _ -> true)
+                ? capacity.getDeviceUsage(machine)
+                        .listChoices(
+                                computeDeviceNeeds(machine, spec.getModel(), spec.getAcceleratorSlots()), _ -> true)
                 : List.of(List.of());
         for (List<String> deviceIds : choices.reversed()) {
             if (viewCopies(machine).stream().noneMatch(copy -> copy.excludes(spec.getModel(), deviceIds))) {
@@ -271,7 +274,8 @@ public final class ModelTable {
             return Integer.MAX_VALUE;
         }
         DeviceUsage usage = capacity.getDeviceUsage(machine);
-        if (!usage.listChoices(slotCount, _ -> true).contains(deviceIds)) {
+        if (!usage.listChoices(computeDeviceNeeds(machine, model, slotCount), _ -> true)
+                .contains(deviceIds)) {
             return 0;
         }
         int taskCount = usage.countServerTasks(server, deviceIds);
@@ -280,7 +284,21 @@ public final class ModelTable {
         return deviceIds.isEmpty()
                 ? room
                 : Math.min(
-                        room, Math.max(1, usage.getFreeSlotCount(usage.findIndex(deviceIds.getFirst())) / slotCount));
+                        room,
+                        Math.max(
+                                1,
+                                usage.getFreeSlotCount(usage.findIndex(deviceIds.getFirst()))
+                                        / Math.max(1, slotCount)));
+    }
+
+    private DeviceNeeds computeDeviceNeeds(int machine, String model, int slotCount) {
+        return workers.getCapabilities()
+                .computeDeviceNeeds(
+                        machine,
+                        TaskSpec.newBuilder()
+                                .setModel(model)
+                                .setAcceleratorSlots(slotCount)
+                                .build());
     }
 
     private void sendInstruction(int machine, ModelCopy copy, ModelInstruction.Builder instruction) {

@@ -2,6 +2,7 @@ package io.edgebid.core.controller;
 
 import io.edgebid.core.leader.LeaderContext;
 import io.edgebid.core.ledger.TaskTable;
+import io.edgebid.core.model.DeviceNeeds;
 import io.edgebid.core.model.Directory;
 import io.edgebid.core.model.Formats;
 import io.edgebid.core.model.Site;
@@ -14,6 +15,11 @@ final class RequestValidation {
     private RequestValidation() {}
 
     static @Nullable String findError(LeaderContext context, SubmitTask submission) {
+        if (DeviceNeeds.areDeclared(submission.getSpec())
+                && !context.getLedger().hasFormat(Formats.RELEASE_0_6)) {
+            return "a task cannot have device_memory_mib or device_types until every voter of site "
+                    + context.getSiteId() + " has release 0.6.0";
+        }
         Directory directory = context.getDirectory();
         for (String district : submission.getSpec().getAllowedDistrictsList()) {
             if (directory.getSites().stream().noneMatch(site -> site.district().equals(district))) {

@@ -7,17 +7,24 @@ import io.edgebid.core.leader.LeaderContext;
 import io.edgebid.core.lease.WorkerLeases;
 import io.edgebid.core.ledger.Capacity;
 import io.edgebid.core.ledger.DeviceUsage;
+import io.edgebid.core.ledger.ReservationTable;
+import io.edgebid.core.model.DeviceNeeds;
+import io.edgebid.core.model.Formats;
 import io.edgebid.core.model.Machine;
 import io.edgebid.core.model.Resources;
 import io.edgebid.core.proto.DeclineReason;
+import io.edgebid.core.proto.DeviceClaim;
 import io.edgebid.core.proto.FailureHistory;
 import io.edgebid.core.proto.FailureLocation;
 import io.edgebid.core.proto.ModelServerLimits;
 import io.edgebid.core.proto.Reservation;
+import io.edgebid.core.proto.ReservationOrBuilder;
 import io.edgebid.core.proto.TaskSpec;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -29,6 +36,7 @@ public final class DeviceSelector {
     /** Of two machines that decline a task, the one with the later reason came closer to taking it. */
     private static final List<DeclineReason> REASON_ORDER = List.of(
             DeclineReason.DECLINE_REASON_ACCELERATOR_SLOTS,
+            DeclineReason.DECLINE_REASON_DEVICE_MEMORY,
             DeclineReason.DECLINE_REASON_MEMORY,
             DeclineReason.DECLINE_REASON_TASK_LIMIT,
             DeclineReason.DECLINE_REASON_LOAD,
@@ -48,7 +56,7 @@ public final class DeviceSelector {
 
     /** Puts the reservation on a machine that has admitted it, and on the devices that are best for it there. */
     public Reservation.Builder assignMachine(Reservation.Builder reservation, int machine, FailureHistory failures) {
-        reservation.setMachine(machine).clearDeviceIds().clearWeightsMib();
+        reservation.setMachine(machine).clearDeviceIds().clearDeviceClaim().clearWeightsMib();
         if (isConstrained(machine, reservation.getSpec())) {
             Candidate candidate = createCandidate(machine, reservation.getSpec());
             candidate.assignDevices(reservation, requireNonNull(candidate.chooseDevices(failures, null)));
@@ -67,7 +75,7 @@ public final class DeviceSelector {
             if (reservation.getDeviceIdsCount() > 0) {
                 reservation.setId(context.generateId());
             }
-            reservation.clearDeviceIds().clearWeightsMib();
+            reservation.clearDeviceIds().clearDeviceClaim().clearWeightsMib();
             return true;
         }
         Reservation stored =
@@ -76,7 +84,7 @@ public final class DeviceSelector {
         boolean moving = stored.getMachine() != machine;
         Candidate candidate = moving ? createCandidate(machine, spec) : createCandidateWithout(stored);
         List<String> current = List.copyOf(reservation.getDeviceIdsList());
-        boolean fitsCurrent = candidate.usage.hasRoomFor(reservation) && candidate.fitsServer(current);
+        boolean fitsCurrent = candidate.usage.hasRoomFor(candidate.needs, current) && candidate.fitsServer(current);
         // Before its first execution there, it may be prepared on those devices.
         List<String> chosen = fitsCurrent && (moving || reservation.getStartCount() == 0)
                 ? current
@@ -84,11 +92,12 @@ public final class DeviceSelector {
         if (chosen == null) {
             return false;
         }
-        if (!chosen.equals(current)) {
+        int previousSlotCount = Resources.getSlotCount(reservation);
+        candidate.assignDevices(reservation, chosen);
+        if (!chosen.equals(current) || Resources.getSlotCount(reservation) != previousSlotCount) {
             // A preparation on the previous devices has slots that others may now get.
             reservation.setId(context.generateId()).clearPreparationRevision();
         }
-        candidate.assignDevices(reservation, chosen);
         return true;
     }
 
@@ -102,6 +111,49 @@ public final class DeviceSelector {
         List<String> ids =
                 isConstrained(machine, spec) ? createCandidate(machine, spec).findDevices(List.of()) : null;
         return ids == null ? 0 : computeAddedWeightsMib(machine, spec, ids);
+    }
+
+    /** Returns the slots that the task takes beyond its {@code accelerator_slots}, on the devices that it would get. */
+    int computeAddedSlotCount(int machine, TaskSpec spec) {
+        if (!isConstrained(machine, spec)) {
+            return 0;
+        }
+        Candidate candidate = createCandidate(machine, spec);
+        List<String> ids = candidate.needs.isSpecific() ? candidate.findDevices(List.of()) : null;
+        return ids == null ? 0 : candidate.usage.computeSlotCount(candidate.needs, ids) - spec.getAcceleratorSlots();
+    }
+
+    DeviceNeeds findNeeds(int machine, TaskSpec spec) {
+        return workers.getCapabilities().computeDeviceNeeds(machine, spec);
+    }
+
+    /** Returns false if the task may crash its model server, and could only join one with healthy tasks on this machine. */
+    public boolean canSeparate(int machine, TaskSpec spec, FailureHistory failures) {
+        if (!FailureHistories.mayCrashServer(failures)
+                || workers.getCapabilities().findModelServer(machine, spec) == null) {
+            return true;
+        }
+        return !createCandidate(machine, spec).listSeparateChoices().isEmpty();
+    }
+
+    /** Returns whether the task may crash its model server, which has healthy tasks. */
+    public boolean endangersServer(ReservationOrBuilder reservation) {
+        return FailureHistories.mayCrashServer(reservation.getFailures())
+                && reservation.hasWeightsMib()
+                && hasHealthyTasks(
+                        reservation.getMachine(),
+                        reservation.getSpec(),
+                        reservation.getDeviceIdsList(),
+                        reservation.getHoldId());
+    }
+
+    private boolean hasHealthyTasks(int machine, TaskSpec spec, List<String> deviceIds, long ownHoldId) {
+        return context.getLedger().getReservations().listHostedOnMachine(machine).stream()
+                .anyMatch(other -> ReservationTable.isCommitment(other)
+                        && other.getHoldId() != ownHoldId
+                        && other.getSpec().getModel().equals(spec.getModel())
+                        && other.getDeviceIdsList().equals(deviceIds)
+                        && !FailureHistories.mayCrashServer(other.getFailures()));
     }
 
     /** Returns whether the task would be the first of its model's server on the devices that it would get. */
@@ -136,6 +188,13 @@ public final class DeviceSelector {
 
     /** Corrects the reason of an admission for which the machines that fail {@link #fitsMachine} were ineligible. */
     DeclineReason refineReason(DeclineReason reason, TaskSpec spec, IntPredicate isEligible) {
+        if (reason == DeclineReason.DECLINE_REASON_ACCELERATOR_SLOTS
+                && IntStream.range(0, context.getSite().machines().size()).anyMatch(isEligible)
+                && IntStream.range(0, context.getSite().machines().size())
+                        .filter(machine -> workers.getCapabilities().supportsModel(machine, spec))
+                        .noneMatch(machine -> hasDeviceType(machine, findNeeds(machine, spec)))) {
+            return DeclineReason.DECLINE_REASON_DEVICE_TYPE;
+        }
         int rank = REASON_ORDER.indexOf(reason);
         for (int machine = 0;
                 rank >= 0 && machine < context.getSite().machines().size();
@@ -147,6 +206,12 @@ public final class DeviceSelector {
         return rank < 0 ? reason : REASON_ORDER.get(rank);
     }
 
+    private boolean hasDeviceType(int machine, DeviceNeeds needs) {
+        return needs.slotCountsByType() == null
+                || context.getSite().machines().get(machine).listDevices().stream()
+                        .anyMatch(device -> needs.getSlotCount(device.getTypeName()) != DeviceNeeds.UNUSABLE);
+    }
+
     private DeclineReason explainDecline(int machine, TaskSpec spec) {
         Resources uncommitted = capacity.getUncommittedOnMachine(machine);
         DeviceUsage usage = capacity.getCommittedDeviceUsage(machine);
@@ -156,9 +221,13 @@ public final class DeviceSelector {
                 usage,
                 uncommitted.memoryMib(),
                 workers.getCapabilities().findModelServer(machine, spec));
-        List<List<String>> choices = usage.listChoices(spec.getAcceleratorSlots(), _ -> true);
-        if (choices.isEmpty() || uncommitted.acceleratorSlots() < spec.getAcceleratorSlots()) {
+        if (usage.listChoices(candidate.needs.withoutMemory(), _ -> true).isEmpty()
+                || uncommitted.acceleratorSlots() < spec.getAcceleratorSlots()) {
             return DeclineReason.DECLINE_REASON_ACCELERATOR_SLOTS;
+        }
+        List<List<String>> choices = candidate.listChoices(_ -> true);
+        if (choices.isEmpty()) {
+            return DeclineReason.DECLINE_REASON_DEVICE_MEMORY;
         }
         if (choices.stream().anyMatch(candidate::fitsServer)) {
             return choices.stream().filter(candidate::fitsServer).anyMatch(candidate::fitsLoad)
@@ -172,6 +241,8 @@ public final class DeviceSelector {
 
     private boolean isConstrained(int machine, TaskSpec spec) {
         return context.getSite().machines().get(machine).devices() != null
+                || DeviceNeeds.areDeclared(spec)
+                || workers.getCapabilities().findDeviceNeeds(machine, spec.getModel()) != null
                 || workers.getCapabilities().findModelServer(machine, spec) != null
                 || models.countLoadRoom(machine, spec.getModel(), List.of(), 0) == 0;
     }
@@ -206,6 +277,7 @@ public final class DeviceSelector {
         private final int machine;
         private final TaskSpec spec;
         private final DeviceUsage usage;
+        private final DeviceNeeds needs;
         private final long freeMemoryMib;
         private final @Nullable ModelServerLimits server;
 
@@ -214,15 +286,46 @@ public final class DeviceSelector {
             this.machine = machine;
             this.spec = spec;
             this.usage = usage;
+            this.needs = findNeeds(machine, spec);
             this.freeMemoryMib = freeMemoryMib;
             this.server = server;
         }
 
-        /** Takes a device on which the task has failed only if it must, and a quarantined one last of all. */
+        /** A voter of an earlier release would not count what the task claims. */
+        List<List<String>> listChoices(IntPredicate isUsable) {
+            return needs.isSpecific() && !context.getLedger().hasFormat(Formats.RELEASE_0_6)
+                    ? List.of()
+                    : usage.listChoices(needs, isUsable);
+        }
+
+        /** Lists the devices that have room, are not quarantined, and whose server has no healthy task. */
+        List<List<String>> listSeparateChoices() {
+            return listChoices(excludeSlots(capacity.getHealth(machine).getQuarantinedSlotsList())).stream()
+                    .filter(ids -> fitsServer(ids) && !hasHealthyTasks(machine, spec, ids, 0))
+                    .toList();
+        }
+
+        /**
+         * Takes a device on which the task has failed only if it must, and a quarantined one last of all. Tasks that may crash
+         * their server keep away from healthy ones, and after a second crash from each other, which halves the suspects.
+         */
         @Nullable
         List<String> chooseDevices(FailureHistory failures, @Nullable List<String> current) {
             List<Integer> quarantined = capacity.getHealth(machine).getQuarantinedSlotsList();
             FailureLocation failed = FailureHistories.findLocation(failures, context.getSiteId(), machine);
+            if (server != null && FailureHistories.mayCrashServer(failures)) {
+                int sign = failures.getFailureCount() > 1 ? 1 : -1;
+                Optional<List<String>> separate = listSeparateChoices().stream()
+                        .min(Comparator.comparing((List<String> ids) -> failures.getFailureCount() == 1
+                                        && failed != null
+                                        && !ids.stream()
+                                                .mapToInt(usage::findIndex)
+                                                .allMatch(excludeSlots(failed.getSlotsList())))
+                                .thenComparingInt(ids -> sign * countServerTasks(ids)));
+                if (separate.isPresent()) {
+                    return separate.get();
+                }
+            }
             List<Integer> avoided = failed == null
                     ? quarantined
                     : Stream.concat(quarantined.stream(), failed.getSlotsList().stream())
@@ -243,7 +346,7 @@ public final class DeviceSelector {
         /** Prefers a server that has tasks, then one that is loaded, and then the tightest fit, which keeps whole devices free. */
         @Nullable
         List<String> findDevices(List<Integer> excludedSlots) {
-            return usage.listChoices(spec.getAcceleratorSlots(), excludeSlots(excludedSlots)).stream()
+            return listChoices(excludeSlots(excludedSlots)).stream()
                     .filter(ids -> fitsServer(ids) && fitsLoad(ids))
                     .min(Comparator.comparing((List<String> ids) -> countServerTasks(ids) == 0)
                             .thenComparingLong(ids -> models.estimateLoadNanos(machine, ids, spec)))
@@ -251,7 +354,13 @@ public final class DeviceSelector {
         }
 
         void assignDevices(Reservation.Builder reservation, List<String> ids) {
-            reservation.clearDeviceIds().addAllDeviceIds(ids).clearWeightsMib();
+            reservation.clearDeviceIds().addAllDeviceIds(ids).clearDeviceClaim().clearWeightsMib();
+            if (needs.isSpecific()) {
+                reservation.setDeviceClaim(DeviceClaim.newBuilder()
+                        .setSlotCount(usage.computeSlotCount(needs, ids))
+                        .setMemoryMib(needs.memoryMib())
+                        .setServerMemoryMib(needs.serverMemoryMib()));
+            }
             if (server != null) {
                 reservation.setWeightsMib(server.getWeightsMib());
             }

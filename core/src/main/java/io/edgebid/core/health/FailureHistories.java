@@ -86,6 +86,11 @@ public final class FailureHistories {
         return location != null && (location.getFailureCount() > 1 || history.getLocationsCount() > 1);
     }
 
+    /** Returns whether the task has lately failed with its model server, and has not worked since. */
+    public static boolean mayCrashServer(FailureHistory history) {
+        return history.getServerFailed() && history.getFailureCount() > 0;
+    }
+
     /** Returns whether another site is a better next try than another machine of {@code site}. */
     public static boolean suspectsSite(FailureHistory history, String site) {
         return history.getLocationsList().stream()

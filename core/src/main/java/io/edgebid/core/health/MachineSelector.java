@@ -10,12 +10,15 @@ import io.edgebid.core.model.Resources;
 import io.edgebid.core.model.ResourcesByMachine;
 import io.edgebid.core.proto.AnnouncementOrBuilder;
 import io.edgebid.core.proto.DeclineReason;
+import io.edgebid.core.proto.DeviceRoom;
 import io.edgebid.core.proto.LoadReport;
 import io.edgebid.core.proto.MachineHealth;
 import io.edgebid.core.proto.MoveCause;
 import io.edgebid.core.proto.ReservationOrBuilder;
 import io.edgebid.core.proto.TaskSpec;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.IntPredicate;
 
 /** Finds a machine on which a task fits and can start, for admissions and for moves within the site alike. */
@@ -26,6 +29,7 @@ public final class MachineSelector {
     private final Capacity capacity;
     private final DeviceSelector devices;
     private final boolean hasDevices;
+    private final boolean describesDevices;
 
     public MachineSelector(LeaderContext context, WorkerLeases workers, ModelTable models) {
         this.models = models;
@@ -34,6 +38,9 @@ public final class MachineSelector {
         this.capacity = context.getLedger().getCapacity();
         this.devices = new DeviceSelector(context, workers, models);
         this.hasDevices = context.getSite().machines().stream().anyMatch(machine -> machine.devices() != null);
+        this.describesDevices = context.getSite().machines().stream()
+                .flatMap(machine -> machine.listDevices().stream())
+                .anyMatch(device -> device.type() != null || device.memoryMib() != null);
     }
 
     /** Every reservation gets its machine through this, since it needs devices there too. */
@@ -67,8 +74,9 @@ public final class MachineSelector {
             return any;
         }
         IntPredicate isHealthy = canStart.and(machine -> hasHealthyRoom(machine, spec));
-        if (admitBest(origin, terms, isHealthy.and(machine -> !hasFailedOn(machine, terms)))
-                instanceof Admission.Admitted preferred) {
+        IntPredicate isPreferred = isHealthy.and(
+                machine -> !hasFailedOn(machine, terms) && devices.canSeparate(machine, spec, terms.getFailures()));
+        if (admitBest(origin, terms, isPreferred) instanceof Admission.Admitted preferred) {
             return preferred;
         }
         if (capacity.admit(demand, isHealthy) instanceof Admission.Admitted penalized) {
@@ -92,7 +100,11 @@ public final class MachineSelector {
 
     /** Returns what the task takes on the machine, with the weights of a model server that has no task there yet. */
     public Resources computeDemand(int machine, TaskSpec spec) {
-        return Resources.of(spec).plus(new Resources(0, devices.computeAddedWeightsMib(machine, spec), 0));
+        return Resources.of(spec)
+                .plus(new Resources(
+                        devices.computeAddedSlotCount(machine, spec),
+                        devices.computeAddedWeightsMib(machine, spec),
+                        0));
     }
 
     public boolean fitsBesideClaims(int machine, TaskSpec spec, ResourcesByMachine claimed) {
@@ -113,19 +125,23 @@ public final class MachineSelector {
     public LoadReport.Builder describeRoom(ResourcesByMachine claimed) {
         LoadReport.Builder report = LoadReport.newBuilder()
                 .setFreeUplinkMbps(Math.max(0, capacity.getFree().uplinkMbps()));
+        Map<String, DeviceRoom> deviceRooms = new TreeMap<>();
         for (int machine = 0; machine < context.getSite().machines().size(); machine++) {
             if (workers.isAvailable(machine) && !capacity.isDraining(machine) && !isAtTaskLimit(machine)) {
                 Resources room = capacity.getFreeOnMachine(machine).minus(claimed.getOnMachine(machine));
                 report.addFreeSlots(Math.clamp(
                         room.acceleratorSlots(), 0, workers.getCapabilities().getMaxSlotsPerExecution(machine)));
                 report.addFreeMemoryMib((int) Math.max(0, room.memoryMib()));
+                if (describesDevices) {
+                    capacity.getDeviceUsage(machine).collectRooms(deviceRooms);
+                }
                 if (hasDevices) {
                     report.addMaxTaskSlots(
                             (int) Math.max(0, getTaskRoom(machine, claimed).acceleratorSlots()));
                 }
             }
         }
-        return report;
+        return report.addAllDeviceRooms(deviceRooms.values());
     }
 
     /** A server takes a port too, which its node counts only once it has a task. */

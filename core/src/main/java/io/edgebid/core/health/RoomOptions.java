@@ -5,6 +5,7 @@ import io.edgebid.core.ledger.Capacity;
 import io.edgebid.core.ledger.DeviceUsage;
 import io.edgebid.core.ledger.ReservationTable;
 import io.edgebid.core.model.Device;
+import io.edgebid.core.model.DeviceNeeds;
 import io.edgebid.core.model.Machine;
 import io.edgebid.core.model.Resources;
 import io.edgebid.core.proto.TaskSpec;
@@ -20,9 +21,13 @@ record RoomOptions(LeaderContext context, DeviceSelector selector) {
         Capacity capacity = context.getLedger().getCapacity();
         Machine declared = context.getSite().machines().get(machine);
         Resources free = capacity.getFreeOnMachine(machine);
-        int slotCount = spec.getAcceleratorSlots();
+        DeviceNeeds needs = selector.findNeeds(machine, spec);
+        int slotCount = needs.slotCount();
         List<RoomOption> options = new ArrayList<>();
         for (List<String> ids : listDeviceSets(machine, slotCount)) {
+            if (!capacity.getDeviceUsage(machine).isLargeEnough(needs, ids)) {
+                continue;
+            }
             int weightsMib = selector.computeAddedWeightsMib(machine, spec, ids);
             if ((weightsMib == 0 || (long) weightsMib + spec.getMemoryMib() <= declared.memoryMib())
                     && selector.fitsLoad(machine, spec, ids)) {
@@ -79,7 +84,7 @@ record RoomOptions(LeaderContext context, DeviceSelector selector) {
                 - context.getLedger().getReservations().listHostedOnMachine(machine).stream()
                         .filter(hosted -> ReservationTable.isCommitment(hosted)
                                 && !Collections.disjoint(hosted.getDeviceIdsList(), ids))
-                        .mapToLong(hosted -> hosted.getSpec().getAcceleratorSlots())
+                        .mapToLong(Resources::getSlotCount)
                         .sum();
     }
 }

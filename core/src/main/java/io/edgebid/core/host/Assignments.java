@@ -6,6 +6,7 @@ import io.edgebid.core.model.FencingToken;
 import io.edgebid.core.model.Machine;
 import io.edgebid.core.proto.Assignment;
 import io.edgebid.core.proto.Reservation;
+import io.edgebid.core.proto.TaskSpec;
 
 /** What a worker is told about a reservation. */
 record Assignments(LeaderContext context, SiteLeaseHolder siteLeases, TaskHealthTracker health) {
@@ -22,13 +23,15 @@ record Assignments(LeaderContext context, SiteLeaseHolder siteLeases, TaskHealth
 
     /** {@code target} is the reservation that has the capacity, which for a move between two machines is not the task's. */
     Assignment createPreparation(Reservation reservation, Reservation target, long revision) {
-        return describeTask(reservation.toBuilder()
-                        .setMachine(target.getMachine())
-                        .clearDeviceIds()
-                        .addAllDeviceIds(target.getDeviceIdsList())
-                        .build())
-                .setRevision(revision)
-                .build();
+        Reservation.Builder moved = reservation.toBuilder()
+                .setMachine(target.getMachine())
+                .clearDeviceIds()
+                .addAllDeviceIds(target.getDeviceIdsList())
+                .clearDeviceClaim();
+        if (target.hasDeviceClaim()) {
+            moved.setDeviceClaim(target.getDeviceClaim());
+        }
+        return describeTask(moved.build()).setRevision(revision).build();
     }
 
     private Assignment.Builder describeTask(Reservation reservation) {
@@ -36,12 +39,21 @@ record Assignments(LeaderContext context, SiteLeaseHolder siteLeases, TaskHealth
         return Assignment.newBuilder()
                 .setHoldId(reservation.getHoldId())
                 .setOrigin(reservation.getOrigin())
-                .setSpec(reservation.getSpec())
+                .setSpec(applyDeviceClaim(reservation))
                 .setWeightsCommitted(true)
                 .setMachine(reservation.getMachine())
                 .setMachineSlotCount(machine.acceleratorSlots())
                 .addAllDevices(machine.describeDevices(reservation.getDeviceIdsList()))
                 .setCheckpoint(reservation.getCheckpoint())
                 .addAllExcludedSlots(health.listAvoidedSlots(reservation));
+    }
+
+    private static TaskSpec applyDeviceClaim(Reservation reservation) {
+        return reservation.hasDeviceClaim()
+                ? reservation.getSpec().toBuilder()
+                        .setAcceleratorSlots(reservation.getDeviceClaim().getSlotCount())
+                        .setDeviceMemoryMib(reservation.getDeviceClaim().getMemoryMib())
+                        .build()
+                : reservation.getSpec();
     }
 }

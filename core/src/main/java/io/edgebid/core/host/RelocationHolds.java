@@ -75,7 +75,11 @@ final class RelocationHolds {
                     .setMachine(hold.getMachine())
                     .clearDeviceIds()
                     .addAllDeviceIds(hold.getDeviceIdsList())
+                    .clearDeviceClaim()
                     .clearWeightsMib();
+            if (hold.hasDeviceClaim()) {
+                ended.setDeviceClaim(hold.getDeviceClaim());
+            }
             if (hold.hasWeightsMib()) {
                 ended.setWeightsMib(hold.getWeightsMib());
             }

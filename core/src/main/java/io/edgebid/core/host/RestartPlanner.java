@@ -166,6 +166,7 @@ final class RestartPlanner {
                                 .getCapacity()
                                 .getHealth(reservation.getMachine())
                                 .getQuarantined()
+                        || selector.getDevices().endangersServer(reservation)
                         || FailureHistories.shouldLeave(history, context.getSiteId(), reservation.getMachine()));
     }
 

@@ -5,6 +5,7 @@ import io.edgebid.core.health.Quarantines;
 import io.edgebid.core.health.Uptime;
 import io.edgebid.core.leader.LeaderContext;
 import io.edgebid.core.model.FencingToken;
+import io.edgebid.core.model.Formats;
 import io.edgebid.core.model.Machine;
 import io.edgebid.core.proto.DeviceSlots;
 import io.edgebid.core.proto.ExecutionStatus;
@@ -34,6 +35,7 @@ record TaskHealthTracker(LeaderContext context, ExecutionTable executions, Quara
                         reservation.getFailures(), position, elapsedMs, elapsedMs - firstElapsedMs, failedMove)
                 .setFencingToken(FencingToken.of(reservation.getEpoch(), reservation.getStartCount()))
                 .setLastFailure(status.getFailure())
+                .setServerFailed(status.getServerFailed() && context.getLedger().hasFormat(Formats.RELEASE_0_6))
                 .build();
         if (history.getFailureCount() == 1 && !history.getEvaluated()) {
             quarantines.recordFailure(

@@ -2,9 +2,12 @@ package io.edgebid.core.lease;
 
 import io.edgebid.core.leader.LeaderContext;
 import io.edgebid.core.ledger.ReservationTable;
+import io.edgebid.core.model.DeviceNeeds;
 import io.edgebid.core.model.Models;
+import io.edgebid.core.model.Resources;
 import io.edgebid.core.model.Timing;
 import io.edgebid.core.proto.LedgerRecord;
+import io.edgebid.core.proto.ModelDeviceNeeds;
 import io.edgebid.core.proto.ModelServerLimits;
 import io.edgebid.core.proto.ModelSupport;
 import io.edgebid.core.proto.ProcessNodes;
@@ -84,6 +87,22 @@ public final class WorkerCapabilities {
         return null;
     }
 
+    /** Returns null unless the machine has reported that the model needs device memory or a type of device. */
+    public @Nullable ModelDeviceNeeds findDeviceNeeds(int machine, String model) {
+        List<ModelDeviceNeeds> needs = sessionsByMachine.get(machine).deviceNeeds;
+        for (int index = 0; index < needs.size(); index++) {
+            if (needs.get(index).getModel().equals(model)) {
+                return needs.get(index);
+            }
+        }
+        return null;
+    }
+
+    /** Combines what the task declares with what the machine has reported of its model. */
+    public DeviceNeeds computeDeviceNeeds(int machine, TaskSpec spec) {
+        return DeviceNeeds.of(spec, findDeviceNeeds(machine, spec.getModel()), findModelServer(machine, spec) != null);
+    }
+
     public int getMaxSlotsPerExecution(int machine) {
         return sessionsByMachine.get(machine).maxSlotsPerExecution;
     }
@@ -125,7 +144,7 @@ public final class WorkerCapabilities {
                 .toList();
         long usedSlotCount = others.stream()
                 .filter(other -> other.getMachine() == machine)
-                .mapToLong(other -> other.getSpec().getAcceleratorSlots())
+                .mapToLong(Resources::getSlotCount)
                 .sum();
         return others.size() < session.maxExecutionCount
                 && reservation.getSpec().getAcceleratorSlots()

@@ -2,6 +2,7 @@ package io.edgebid.core.lease;
 
 import io.edgebid.core.model.Timing;
 import io.edgebid.core.proto.LeaseId;
+import io.edgebid.core.proto.ModelDeviceNeeds;
 import io.edgebid.core.proto.ModelServerLimits;
 import io.edgebid.core.proto.TaskSpec;
 import io.edgebid.core.proto.WorkerCommand;
@@ -43,6 +44,7 @@ final class WorkerSession {
     int maxAdmittedCount = Integer.MAX_VALUE;
     int maxSlotsPerExecution = Integer.MAX_VALUE;
     List<ModelServerLimits> modelServers = List.of();
+    List<ModelDeviceNeeds> deviceNeeds = List.of();
 
     long reportSentNanos;
     long reportReceiptNanos = Timing.NEVER;
@@ -91,6 +93,7 @@ final class WorkerSession {
         maxExecutionCount = toLimit(report.getMaxExecutionCount());
         maxAdmittedCount = toLimit(report.getMaxAdmittedCount());
         modelServers = report.getModelServersList();
+        deviceNeeds = report.getDeviceNeedsList();
         maxSlotsPerExecution = toLimit(report.getMaxSlotsPerExecution());
         reportReceiptNanos = nowNanos;
         disconnected = false;

@@ -222,7 +222,7 @@ public final class Capacity {
                     (count, change) -> count + change == 0 ? null : count + change);
         }
         if (!reservation.getOrigin().equals(site.id())) {
-            Resources amount = Resources.of(reservation.getSpec());
+            Resources amount = Resources.of(reservation);
             foreign = sign > 0 ? foreign.plus(amount) : foreign.minus(amount);
         }
         if (kind == CapacityChange.Kind.COMMIT) {
@@ -247,7 +247,7 @@ public final class Capacity {
         }
 
         void account(Reservation reservation, int sign) {
-            Resources amount = Resources.of(reservation.getSpec());
+            Resources amount = Resources.of(reservation);
             sum = sign > 0 ? sum.plus(amount) : sum.minus(amount);
             if (reservation.getState() == ReservationState.RESERVATION_STATE_FORWARDING) {
                 return;

@@ -531,7 +531,7 @@ public final class Ledger {
                 reservation.getOrigin(),
                 reservation.getSpec().getId(),
                 forwarding ? null : reservation.getMachine(),
-                Resources.of(reservation.getSpec()),
+                Resources.of(reservation),
                 reservation.getCause(),
                 reservation.getDeviceIdsList(),
                 reservation.getSpec().getModel(),

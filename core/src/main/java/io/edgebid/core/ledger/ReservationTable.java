@@ -147,7 +147,7 @@ public final class ReservationTable {
         return hostedByOrigin
                 .streamRows(origin)
                 .filter(ReservationTable::isCommitment)
-                .map(reservation -> Resources.of(reservation.getSpec()))
+                .map(reservation -> Resources.of(reservation))
                 .reduce(getHoldTotal(origin).resources(), Resources::plus);
     }
 
@@ -313,7 +313,7 @@ public final class ReservationTable {
             capacity.account(reservation, kind, sign);
         }
         if (kind == CapacityChange.Kind.HOLD) {
-            HoldTotal total = getHoldTotal(reservation.getOrigin()).add(Resources.of(reservation.getSpec()), sign);
+            HoldTotal total = getHoldTotal(reservation.getOrigin()).add(Resources.of(reservation), sign);
             holdTotalsByOrigin.compute(reservation.getOrigin(), (_, _) -> total.count() == 0 ? null : total);
         }
     }

@@ -1,5 +1,6 @@
 package io.edgebid.core.model;
 
+import io.edgebid.core.proto.ReservationOrBuilder;
 import io.edgebid.core.proto.TaskSpec;
 import org.jspecify.annotations.Nullable;
 
@@ -13,6 +14,18 @@ public record Resources(long acceleratorSlots, long memoryMib, long uplinkMbps) 
 
     public static Resources of(TaskSpec spec) {
         return new Resources(spec.getAcceleratorSlots(), spec.getMemoryMib(), spec.getUplinkMbps());
+    }
+
+    /** A reservation's slots depend on the type of its devices. */
+    public static Resources of(ReservationOrBuilder reservation) {
+        TaskSpec spec = reservation.getSpec();
+        return new Resources(getSlotCount(reservation), spec.getMemoryMib(), spec.getUplinkMbps());
+    }
+
+    public static int getSlotCount(ReservationOrBuilder reservation) {
+        return reservation.hasDeviceClaim()
+                ? reservation.getDeviceClaim().getSlotCount()
+                : reservation.getSpec().getAcceleratorSlots();
     }
 
     /** Returns what the task takes at its origin beyond the uplink that forwarding it to another site takes. */

@@ -1,5 +1,7 @@
 package io.edgebid.core.negotiation;
 
+import io.edgebid.core.model.DeviceNeeds;
+import io.edgebid.core.model.DeviceRooms;
 import io.edgebid.core.model.Resources;
 import io.edgebid.core.model.Timing;
 import io.edgebid.core.peer.LoadEstimate;
@@ -46,7 +48,7 @@ final class BidderFilter {
             int siteCount,
             @Nullable DeclineReason decline) {
         LoadReport report = load.getReport();
-        boolean fits = load.fitsReported(resources);
+        boolean fits = load.fitsReported(resources) && DeviceRooms.findShortage(report, demand.spec()) == null;
         if ((decline != null && isFinal(decline, demand)) || (!fits && !load.fitsDeclared(resources))) {
             return Likelihood.NONE;
         }
@@ -79,6 +81,8 @@ final class BidderFilter {
         return switch (reason) {
             case DECLINE_REASON_UNSPECIFIED,
                     DECLINE_REASON_MODEL,
+                    DECLINE_REASON_DEVICE_TYPE,
+                    DECLINE_REASON_DEVICE_MEMORY,
                     DECLINE_REASON_DISTRICT,
                     DECLINE_REASON_DRAINING,
                     DECLINE_REASON_TASK_LIMIT,
@@ -87,7 +91,7 @@ final class BidderFilter {
                     DECLINE_REASON_QUARANTINED,
                     DECLINE_REASON_CLAIMED -> true;
             case DECLINE_REASON_HELD, DECLINE_REASON_NO_REPLY, DECLINE_REASON_LATENCY -> false;
-            default -> demand.targetMachine() != null;
+            default -> demand.targetMachine() != null || DeviceNeeds.areDeclared(demand.spec());
         };
     }
 }

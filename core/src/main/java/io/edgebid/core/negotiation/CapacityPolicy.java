@@ -230,7 +230,7 @@ public final class CapacityPolicy {
         return Shortages.describeCandidate(
                         context.getSiteId(),
                         reason,
-                        Resources.of(spec),
+                        spec,
                         describeRoom(context.getSiteId()).build())
                 .build();
     }

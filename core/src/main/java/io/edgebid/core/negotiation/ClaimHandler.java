@@ -128,7 +128,7 @@ public final class ClaimHandler {
                 weights.add(reservation);
             }
             Resources sum = blockers.sum()
-                    .plus(Resources.of(reservation.getSpec()))
+                    .plus(Resources.of(reservation))
                     .plus(new Resources(0, weights.getTotalMib() - earlierWeightsMib, 0));
             if (!deficit.getExcessOver(sum).equals(deficit.getExcessOver(blockers.sum()))) {
                 blockers = new Blockers(

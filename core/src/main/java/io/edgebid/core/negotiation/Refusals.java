@@ -1,6 +1,7 @@
 package io.edgebid.core.negotiation;
 
 import io.edgebid.core.lease.SiteLeaseGrantor;
+import io.edgebid.core.model.DeviceRooms;
 import io.edgebid.core.peer.LoadEstimate;
 import io.edgebid.core.peer.Peer;
 import io.edgebid.core.peer.PeerTable;
@@ -62,7 +63,7 @@ public final class Refusals {
     static CandidateView describeCandidate(Negotiation negotiation, Peer peer, boolean silent) {
         DeclineReason reason = findReason(negotiation, peer, silent);
         LoadReport report = peer.getLoad().getReport();
-        return Shortages.describeCandidate(peer.getId(), reason, negotiation.resources, report)
+        return Shortages.describeCandidate(peer.getId(), reason, negotiation.demand.spec(), report)
                 .setRttMs(peer.getRtt().getMedianMillis())
                 .build();
     }
@@ -129,6 +130,10 @@ public final class Refusals {
         LoadEstimate load = peer.getLoad();
         if (!load.fitsReported(negotiation.resources)) {
             return load.findShortage(negotiation.resources);
+        }
+        DeclineReason deviceShortage = DeviceRooms.findShortage(load.getReport(), negotiation.demand.spec());
+        if (deviceShortage != null) {
+            return deviceShortage;
         }
         DeclineReason quota = negotiation.demand.findExceededQuota(load.getReport());
         if (quota != null) {

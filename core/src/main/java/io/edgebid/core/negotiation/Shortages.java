@@ -1,5 +1,6 @@
 package io.edgebid.core.negotiation;
 
+import io.edgebid.core.model.DeviceRooms;
 import io.edgebid.core.model.Resources;
 import io.edgebid.core.peer.LoadReports;
 import io.edgebid.core.proto.CandidateView;
@@ -7,6 +8,7 @@ import io.edgebid.core.proto.DeclineReason;
 import io.edgebid.core.proto.LoadReport;
 import io.edgebid.core.proto.Quota;
 import io.edgebid.core.proto.Shortage;
+import io.edgebid.core.proto.TaskSpec;
 import org.jspecify.annotations.Nullable;
 
 /** Finds the resources, and the amounts, behind a site's reason not to take a task. */
@@ -15,9 +17,13 @@ final class Shortages {
 
     /** Returns the candidate, with every shortage in {@code report} that accounts for {@code reason}. */
     static CandidateView.Builder describeCandidate(
-            String site, DeclineReason reason, Resources demand, LoadReport report) {
+            String site, DeclineReason reason, TaskSpec spec, LoadReport report) {
         CandidateView.Builder candidate =
                 CandidateView.newBuilder().setSite(site).setReason(reason);
+        if (reason == DeclineReason.DECLINE_REASON_DEVICE_MEMORY) {
+            addShortage(candidate, reason, spec.getDeviceMemoryMib(), DeviceRooms.findMaxMemoryMib(report, spec));
+        }
+        Resources demand = Resources.of(spec);
         Resources room = findRoom(reason, demand, report);
         if (room == null || demand.fitsIn(room)) {
             return candidate;

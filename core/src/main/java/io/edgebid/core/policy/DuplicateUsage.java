@@ -55,7 +55,7 @@ record DuplicateUsage(List<Reservation> sources, Resources total) {
                 .toList();
         FreedWeights weights = new FreedWeights(context.getLedger().getCapacity());
         for (Reservation source : sources) {
-            Resources resources = Resources.of(source.getSpec());
+            Resources resources = Resources.of(source);
             // The hold on another machine has no uplink.
             total = total.plus(supervisor.isRelocating(source) ? resources.withoutUplink() : resources);
             weights.add(source);

@@ -50,6 +50,8 @@ final class FreedResources {
     /** Forwarding its own task takes some of the site's uplink back. */
     private static Resources computeTaskResources(LeaderContext context, Reservation reservation) {
         TaskSpec spec = reservation.getSpec();
-        return context.isLocal(reservation.getOrigin()) ? Resources.computeNetOfForwarding(spec) : Resources.of(spec);
+        return context.isLocal(reservation.getOrigin())
+                ? Resources.of(reservation).getExcessOver(new Resources(0, 0, spec.getForwardingMbps()))
+                : Resources.of(reservation);
     }
 }

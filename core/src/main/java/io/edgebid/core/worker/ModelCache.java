@@ -22,6 +22,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.IntFunction;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -103,6 +104,10 @@ final class ModelCache {
             listEntries(key.machine()).stream()
                     .filter(entry -> entry.key().overlaps(key))
                     .forEach(entry -> store.unloadModel(entry.key(), nowNanos));
+            for (ModelStore.Key excess : listDeviceExcess(key.machine(), assignment, null)) {
+                store.unloadModel(excess, nowNanos);
+                urgent = true;
+            }
         }
         evictExcess(assignment.getMachine(), assignment, nowNanos);
     }
@@ -223,9 +228,24 @@ final class ModelCache {
         long usedMib = new MachineMemory(executor, tasksByMachine.apply(machine), entries).getUsedMib();
         if (cost != null
                 && usedMib + cost.memoryMib() <= getMemoryMib(machine)
-                && entries.stream().noneMatch(entry -> entry.key().overlaps(key))) {
+                && entries.stream().noneMatch(entry -> entry.key().overlaps(key))
+                && listDeviceExcess(machine, null, key).isEmpty()) {
             store.loadModel(key, instruction.getLoad(), nowNanos);
         }
+    }
+
+    private List<ModelStore.Key> listDeviceExcess(
+            int machine, @Nullable Assignment newTask, ModelStore.@Nullable Key newServer) {
+        if (executor.listDeviceNeeds().isEmpty() || !isOwnMachine(machine)) {
+            return List.of();
+        }
+        return new DeviceMemory(executor, machines.get(machine))
+                .listExcess(
+                        listTasks(machine, newTask),
+                        Stream.concat(
+                                        listEntries(machine).stream().map(ModelStore.Entry::key),
+                                        Stream.ofNullable(newServer))
+                                .toList());
     }
 
     private List<Assignment> listTasks(int machine, @Nullable Assignment newTask) {

@@ -249,7 +249,9 @@ final class RunningExecution {
             status.setPhase(ExecutionPhase.EXECUTION_PHASE_COMPLETED)
                     .setAssignment(assignment.toBuilder().clearCheckpoint());
         } else if (stopReason == null && !execution.isInterrupted()) {
-            status.setPhase(ExecutionPhase.EXECUTION_PHASE_FAILED).setFailure(progress.failure());
+            status.setPhase(ExecutionPhase.EXECUTION_PHASE_FAILED)
+                    .setFailure(progress.failure())
+                    .setServerFailed(execution.hasServerFailed());
         } else {
             status.setPhase(ExecutionPhase.EXECUTION_PHASE_STOPPED);
         }

@@ -3,6 +3,7 @@ package io.edgebid.core.worker;
 import com.google.protobuf.ByteString;
 import io.edgebid.core.proto.Assignment;
 import io.edgebid.core.proto.ExecutionPhase;
+import io.edgebid.core.proto.ModelDeviceNeeds;
 import io.edgebid.core.proto.ModelServerLimits;
 import java.util.List;
 import java.util.function.LongConsumer;
@@ -46,6 +47,10 @@ public interface TaskExecutor {
 
     /** Returns the latest load of each model server that was measured since the previous call. */
     default List<LoadSample> takeLoadSamples() {
+        return List.of();
+    }
+    /** Lists the models that need device memory or a type of device. */
+    default List<ModelDeviceNeeds> listDeviceNeeds() {
         return List.of();
     }
 
@@ -104,6 +109,11 @@ public interface TaskExecutor {
 
         /** Returns whether it has ended because of another task, so that it restarts without a failure being counted. */
         default boolean isInterrupted() {
+            return false;
+        }
+
+        /** Returns whether it has failed together with its model server. */
+        default boolean hasServerFailed() {
             return false;
         }
 

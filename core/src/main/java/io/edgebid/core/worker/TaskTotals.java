@@ -12,6 +12,7 @@ final class TaskTotals {
         final Assignment first;
         int taskCount;
         long memoryMib;
+        long deviceMemoryMib;
 
         Total(Assignment first) {
             this.first = first.toBuilder().clearCheckpoint().build();
@@ -32,7 +33,9 @@ final class TaskTotals {
     void collectTotals(int machine, List<Assignment> assignments) {
         for (Total total : totalsByMachine.getOrDefault(machine, Map.of()).values()) {
             Assignment.Builder group = total.first.toBuilder();
-            group.getSpecBuilder().setMemoryMib(Math.clamp(total.memoryMib, 0, Integer.MAX_VALUE));
+            group.getSpecBuilder()
+                    .setMemoryMib(Math.clamp(total.memoryMib, 0, Integer.MAX_VALUE))
+                    .setDeviceMemoryMib(Math.clamp(total.deviceMemoryMib, 0, Integer.MAX_VALUE));
             assignments.add(group.build());
         }
     }
@@ -44,6 +47,7 @@ final class TaskTotals {
         Total total = totals.computeIfAbsent(key, _ -> new Total(task));
         total.taskCount += sign;
         total.memoryMib += (long) sign * task.getSpec().getMemoryMib();
+        total.deviceMemoryMib += (long) sign * task.getSpec().getDeviceMemoryMib();
         if (total.taskCount == 0) {
             totals.remove(key);
         }

@@ -322,6 +322,7 @@ public final class Worker {
                 .addAllPreparations(preparations.takeStatuses())
                 .setRunsProcesses(executor.runsProcesses())
                 .setMaxExecutionCount(executor.getMaxExecutionCount())
+                .addAllDeviceNeeds(executor.listDeviceNeeds())
                 .setMaxAdmittedCount(executor.getMaxAdmittedCount())
                 .setMaxSlotsPerExecution(executor.getMaxSlotsPerExecution())
                 .addAllModelServers(executor.listModelServers())

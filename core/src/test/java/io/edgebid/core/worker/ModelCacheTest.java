@@ -2,11 +2,13 @@ package io.edgebid.core.worker;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.edgebid.core.model.Device;
 import io.edgebid.core.model.Machine;
 import io.edgebid.core.model.Models;
 import io.edgebid.core.model.Timing;
 import io.edgebid.core.proto.Assignment;
 import io.edgebid.core.proto.MachineModels;
+import io.edgebid.core.proto.ModelDeviceNeeds;
 import io.edgebid.core.proto.ModelInstruction;
 import io.edgebid.core.proto.ModelServerLimits;
 import io.edgebid.core.proto.ModelSpec;
@@ -42,6 +44,31 @@ class ModelCacheTest {
         startTask("own", 30);
 
         assertThat(listResidentModels()).containsExactly("own", "large");
+    }
+
+    @Test
+    void taskEvictsAnIdleServerThatItsDeviceHasNoMemoryFor() {
+        cache.setMachines(List.of(new Machine(0, 4, 100, null, List.of(new Device("0", 4, null, 1000)))), 0);
+        for (String model : List.of("large", "small", "third")) {
+            declareServer(model, 1);
+            store.deviceNeeds.add(ModelDeviceNeeds.newBuilder()
+                    .setModel(model)
+                    .setMemoryMib(model.equals("large") ? 600 : 300)
+                    .build());
+            cache.applyInstruction(
+                    ModelInstruction.newBuilder()
+                            .addDeviceIds("0")
+                            .setLoad(ModelSpec.newBuilder().setModel(model).setMemoryMib(1))
+                            .build(),
+                    0);
+        }
+        assertThat(listResidentModels()).containsExactly("large", "small");
+
+        Assignment.Builder task = createTask("command", 1, "0").toBuilder();
+        task.getSpecBuilder().setDeviceMemoryMib(200);
+        cache.makeRoom(task.build(), 0);
+
+        assertThat(listResidentModels()).containsExactly("large");
     }
 
     @Test
@@ -218,6 +245,12 @@ class ModelCacheTest {
     private final class ManualStore implements ModelStore, TaskExecutor {
         final Map<Key, Entry> entries = new LinkedHashMap<>();
         final List<ModelServerLimits> servers = new ArrayList<>();
+        final List<ModelDeviceNeeds> deviceNeeds = new ArrayList<>();
+
+        @Override
+        public List<ModelDeviceNeeds> listDeviceNeeds() {
+            return deviceNeeds;
+        }
 
         @Override
         public List<ModelServerLimits> listModelServers() {

@@ -41,6 +41,8 @@ const DECLINE_LABELS = {
   hosting_limit: "at its limit for guests",
   model: "lacks the model",
   task_limit: "at its limit of tasks",
+  device_type: "no device of that type",
+  device_memory: "too little device memory",
   failed: "the task failed there",
   quarantined: "only quarantined capacity",
   claimed: "kept for a pending task",

@@ -2,6 +2,7 @@ package io.edgebid.lab.simulation;
 
 import io.edgebid.core.model.Timing;
 import io.edgebid.core.proto.Assignment;
+import io.edgebid.core.proto.ModelDeviceNeeds;
 import io.edgebid.core.proto.ModelServerLimits;
 import io.edgebid.core.proto.TaskSpec;
 import io.edgebid.core.worker.LoadSample;
@@ -52,6 +53,7 @@ public final class ProcessModel {
     private LongSupplier preparationStallNanos = () -> 0;
     private int maxExecutionCount;
     private int maxAdmittedCount;
+    private List<ModelDeviceNeeds> deviceNeeds = List.of();
     private int maxSlotsPerExecution;
 
     /** Each stop takes a random time below {@code maxStopNanos}. Call it before the execution starts. */
@@ -92,6 +94,10 @@ public final class ProcessModel {
     /** {@code loadSampler} measures the node's models at each step of its worker. */
     public void setLoadSampler(Function<ModelStore, List<LoadSample>> loadSampler) {
         this.loadSampler = loadSampler;
+    }
+
+    public void setDeviceNeeds(List<ModelDeviceNeeds> deviceNeeds) {
+        this.deviceNeeds = deviceNeeds;
     }
 
     /** Makes the node report a process executor, whose one-task commands cannot be prepared. */
@@ -178,6 +184,11 @@ public final class ProcessModel {
             @Override
             public List<String> listModels() {
                 return models;
+            }
+
+            @Override
+            public List<ModelDeviceNeeds> listDeviceNeeds() {
+                return deviceNeeds;
             }
 
             @Override

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.databind.annotation.JsonDeserialize;
 import io.edgebid.api.ApiLimits;
+import io.edgebid.api.DeviceTypes;
 import io.edgebid.api.HttpCalls;
 import io.edgebid.api.json.NonNullDeserializer;
 import java.net.URI;
@@ -52,6 +53,12 @@ public record ProcessExecutorConfig(
         models.keySet().forEach(name -> ApiLimits.checkName("a model name", name));
         if (models.containsKey(ANY_MODEL) && models.get(ANY_MODEL).server() != null) {
             throw new IllegalArgumentException("the model * cannot have a server, since a server loads one model");
+        }
+        if (models.containsKey(ANY_MODEL)
+                && (models.get(ANY_MODEL).deviceMemoryMib() != null
+                        || models.get(ANY_MODEL).deviceTypes() != null)) {
+            throw new IllegalArgumentException(
+                    "the model * cannot have device_memory_mib or device_types; give them to its tasks");
         }
         int first =
                 ApiLimits.checkRange("first_port", requireNonNullElse(firstPort, DEFAULT_FIRST_PORT), 1024, MAX_PORT);
@@ -126,6 +133,7 @@ public record ProcessExecutorConfig(
      * @param secretDirectory holds a file for each secret that this model's tasks may refer to
      * @param server set if the command is a model server, and not one task
      * @param adapter speaks the protocol of a model server for a command that does not
+     * @param deviceMemoryMib what each process needs on its devices, beside what its tasks declare
      */
     public record Model(
             List<String> command,
@@ -149,8 +157,12 @@ public record ProcessExecutorConfig(
             @Nullable HttpCalls httpCalls,
 
             @JsonDeserialize(using = NonNullDeserializer.class) @Nullable
-            LoadMetric loadMetric) {
+            LoadMetric loadMetric,
+
+            @Nullable Integer deviceMemoryMib,
+            @Nullable DeviceTypes deviceTypes) {
         private static final double DEFAULT_STARTUP_TIMEOUT_S = 600;
+        private static final int MAX_DEVICE_MEMORY_MIB = 10_000_000;
 
         public Model {
             if (command.isEmpty() || command.stream().anyMatch(argument -> argument.contains("\0"))) {
@@ -168,6 +180,7 @@ public record ProcessExecutorConfig(
             }
             checkSeconds("startup_timeout_s", startupTimeoutS);
             checkSeconds("heartbeat_timeout_s", heartbeatTimeoutS);
+            ApiLimits.checkRange("device_memory_mib", requireNonNullElse(deviceMemoryMib, 0), 0, MAX_DEVICE_MEMORY_MIB);
             if (adapter != null && (server == null || readiness != null)) {
                 throw new IllegalArgumentException("a model with an adapter must have server, and no readiness");
             }
@@ -223,7 +236,9 @@ public record ProcessExecutorConfig(
                             server,
                             adapter,
                             httpCalls,
-                            loadMetric);
+                            loadMetric,
+                            deviceMemoryMib,
+                            deviceTypes);
         }
     }
 

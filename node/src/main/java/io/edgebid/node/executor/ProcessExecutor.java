@@ -3,6 +3,7 @@ package io.edgebid.node.executor;
 import static java.util.Objects.requireNonNullElse;
 
 import io.edgebid.core.proto.Assignment;
+import io.edgebid.core.proto.ModelDeviceNeeds;
 import io.edgebid.core.proto.ModelServerLimits;
 import io.edgebid.core.worker.LoadSample;
 import io.edgebid.core.worker.ModelStore;
@@ -34,6 +35,7 @@ import io.edgebid.node.executor.sandbox.TaskFileSystem;
 import io.edgebid.node.executor.sandbox.TaskUser;
 import io.edgebid.node.executor.server.ModelServers;
 import io.edgebid.node.executor.server.ServerTask;
+import io.edgebid.node.http.ApiConversions;
 import io.edgebid.node.platform.EventLoop;
 import java.io.IOException;
 import java.io.InputStream;
@@ -65,6 +67,7 @@ public final class ProcessExecutor implements TaskExecutor, AutoCloseable {
     private final Map<String, Model> models = new LinkedHashMap<>();
     private List<String> modelNames = List.of();
     private List<ModelServerLimits> serverLimits = List.of();
+    private List<ModelDeviceNeeds> deviceNeeds = List.of();
 
     /**
      * Checks that this host can run the commands, and starts the watchdog.
@@ -206,6 +209,11 @@ public final class ProcessExecutor implements TaskExecutor, AutoCloseable {
     }
 
     @Override
+    public List<ModelDeviceNeeds> listDeviceNeeds() {
+        return deviceNeeds;
+    }
+
+    @Override
     public boolean runsProcesses() {
         return true;
     }
@@ -262,7 +270,15 @@ public final class ProcessExecutor implements TaskExecutor, AutoCloseable {
         models.putAll(config.models());
         modelNames = models.containsKey(ProcessExecutorConfig.ANY_MODEL) ? List.of() : List.copyOf(models.keySet());
         List<ModelServerLimits> limits = new ArrayList<>();
+        List<ModelDeviceNeeds> needs = new ArrayList<>();
         models.forEach((name, model) -> {
+            if (requireNonNullElse(model.deviceMemoryMib(), 0) > 0 || model.deviceTypes() != null) {
+                needs.add(ModelDeviceNeeds.newBuilder()
+                        .setModel(name)
+                        .setMemoryMib(requireNonNullElse(model.deviceMemoryMib(), 0))
+                        .addAllDeviceTypes(ApiConversions.toTypeCosts(model.deviceTypes()))
+                        .build());
+            }
             Server server = model.server();
             if (server != null) {
                 limits.add(ModelServerLimits.newBuilder()
@@ -273,6 +289,7 @@ public final class ProcessExecutor implements TaskExecutor, AutoCloseable {
             }
         });
         serverLimits = List.copyOf(limits);
+        deviceNeeds = List.copyOf(needs);
     }
 
     private TaskLaunch createLaunch(Assignment assignment, Model model) throws StartException {

@@ -4,6 +4,7 @@ import static io.edgebid.core.proto.TaskKind.TASK_KIND_CAMERA;
 import static io.edgebid.core.proto.TaskKind.TASK_KIND_CHAT;
 
 import io.edgebid.api.ApiLimits;
+import io.edgebid.api.DeviceTypes;
 import io.edgebid.api.DiffAnswer;
 import io.edgebid.api.DryRunAnswer;
 import io.edgebid.api.OnOriginUnreachable;
@@ -21,6 +22,7 @@ import io.edgebid.core.negotiation.DryRun;
 import io.edgebid.core.proto.Answer;
 import io.edgebid.core.proto.CandidateView;
 import io.edgebid.core.proto.DeclineReason;
+import io.edgebid.core.proto.DeviceTypeCost;
 import io.edgebid.core.proto.MoveCause;
 import io.edgebid.core.proto.MoveView;
 import io.edgebid.core.proto.Outcome;
@@ -42,6 +44,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** Converts tasks, answers and errors between the API's records and the core's messages. */
@@ -78,6 +81,9 @@ public final class ApiConversions {
         if (task.onOriginUnreachable() != null) {
             submit.getSpecBuilder().setOriginLeaseRequired(task.onOriginUnreachable() == OnOriginUnreachable.RETURN);
         }
+        submit.getSpecBuilder()
+                .setDeviceMemoryMib(Objects.requireNonNullElse(task.deviceMemoryMib(), 0))
+                .addAllDeviceTypes(toTypeCosts(task.deviceTypes()));
         if (task.host() != null) {
             submit.setHost(task.host());
         }
@@ -209,7 +215,26 @@ public final class ApiConversions {
                 spec.getPriority(),
                 spec.getForwardingMbps(),
                 emptyToNull(spec.getAllowedDistrictsList()),
-                toOnOriginUnreachable(spec.getOriginLeaseRequired()));
+                toOnOriginUnreachable(spec.getOriginLeaseRequired()),
+                spec.getDeviceMemoryMib() == 0 ? null : spec.getDeviceMemoryMib(),
+                toDeviceTypes(spec.getDeviceTypesList()));
+    }
+
+    public static List<DeviceTypeCost> toTypeCosts(@Nullable DeviceTypes types) {
+        return types == null
+                ? List.of()
+                : types.slotCountsByType().entrySet().stream()
+                        .map(cost -> DeviceTypeCost.newBuilder()
+                                .setDeviceType(cost.getKey())
+                                .setSlotCount(cost.getValue())
+                                .build())
+                        .toList();
+    }
+
+    private static @Nullable DeviceTypes toDeviceTypes(List<DeviceTypeCost> costs) {
+        TreeMap<String, Integer> slotCountsByType = new TreeMap<>();
+        costs.forEach(cost -> slotCountsByType.put(cost.getDeviceType(), cost.getSlotCount()));
+        return costs.isEmpty() ? null : new DeviceTypes(slotCountsByType);
     }
 
     static OnOriginUnreachable toOnOriginUnreachable(boolean originLeaseRequired) {

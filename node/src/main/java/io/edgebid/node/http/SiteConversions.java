@@ -103,7 +103,10 @@ public final class SiteConversions {
                                     device.getId(),
                                     device.getSlotCount(),
                                     device.getFreeSlotCount(),
-                                    device.getQuarantined()))
+                                    device.getQuarantined(),
+                                    ApiConversions.emptyToNull(device.getDeviceType()),
+                                    device.getMemoryMib() == 0 ? null : device.getMemoryMib(),
+                                    device.getMemoryMib() == 0 ? null : device.getFreeMemoryMib()))
                             .toList()),
                     ApiConversions.emptyToNull(view.getModelsList().stream()
                             .map(model -> new MachineListing.Model(

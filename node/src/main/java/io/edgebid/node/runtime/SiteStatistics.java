@@ -97,9 +97,7 @@ public record SiteStatistics(
                 .distinct()
                 .mapToLong(Server::weightsMib)
                 .sum();
-        return rows.stream()
-                .map(row -> Resources.of(row.getSpec()))
-                .reduce(new Resources(0, weightsMib, 0), Resources::plus);
+        return rows.stream().map(row -> Resources.of(row)).reduce(new Resources(0, weightsMib, 0), Resources::plus);
     }
 
     private static double measureOldestHoldAge(ReservationTable reservations, long nowNanos) {

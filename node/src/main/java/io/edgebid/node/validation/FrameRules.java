@@ -6,6 +6,7 @@ import com.google.protobuf.Descriptors.EnumDescriptor;
 import com.google.protobuf.Message;
 import com.google.protobuf.ProtocolMessageEnum;
 import io.edgebid.api.ApiLimits;
+import io.edgebid.api.DeviceTypes;
 import io.edgebid.api.PromoteRequest;
 import io.edgebid.core.model.Checkpoints;
 import io.edgebid.core.model.Cutovers;
@@ -119,6 +120,7 @@ final class FrameRules {
             entry(".host", NAME),
             entry(".witnesses", NAME),
             entry(".model", NAME),
+            entry(".device_type", NAME),
             entry("_model", NAME),
             entry(".models", NAME),
             entry(".district", PROSE),
@@ -165,6 +167,9 @@ final class FrameRules {
             entry(".devices", Device.MAX_COUNT_PER_MACHINE),
             entry(".device_ids", Device.MAX_COUNT_PER_MACHINE),
             entry(".model_servers", 1024),
+            entry(".device_needs", 1024),
+            entry(".device_types", DeviceTypes.MAX_COUNT),
+            entry(".device_rooms", FRAME_BOUNDED),
             entry(".max_task_slots", Site.MAX_MACHINE_COUNT),
             entry(".free_slots", Site.MAX_MACHINE_COUNT),
             entry(".free_memory_mib", Site.MAX_MACHINE_COUNT),

@@ -29,6 +29,19 @@ class ModelServerFailureTest extends ModelServerFixture {
     private static final long SHORT_LEASE = Timing.fromMillis(1200);
 
     @Test
+    void crashSoonAfterAStartCountsOnlyAgainstTheNewTask() throws Exception {
+        startWorker();
+        ProcessWorker.Task healthy = startReadyTask("");
+        Thread.sleep(2500);
+        ProcessWorker.Task suspect = startReadyTask("");
+
+        listServerProcesses().forEach(ProcessHandle::destroyForcibly);
+
+        assertThat(suspect.waitUntilEnded().getServerFailed()).isTrue();
+        assertThat(healthy.waitUntilEnded().getPhase()).isEqualTo(EXECUTION_PHASE_STOPPED);
+    }
+
+    @Test
     void endOfOneLeaseStopsOnlyThatTask() throws Exception {
         startWorker();
         ProcessWorker.Task other = startReadyTask("");

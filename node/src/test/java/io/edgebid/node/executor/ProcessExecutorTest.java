@@ -263,8 +263,10 @@ class ProcessExecutorTest {
 
     private void createExecutor(List<String> command) throws IOException {
         Files.writeString(Files.createDirectories(directory.resolve("private")).resolve("key"), "secret");
-        Model model = new Model(
-                command, Map.of("DEVICES", "{slots}"), null, null, null, null, null, null, null, null, null, null);
+        Model model = Json.parse(
+                Json.toBytes(Map.of("command", command, "environment", Map.of("DEVICES", "{slots}"))),
+                Model.class,
+                "model");
         executor = new ProcessExecutor(
                 new ProcessExecutorConfig(Map.of("model", model), ".", null, null, null, null, null, null),
                 directory,

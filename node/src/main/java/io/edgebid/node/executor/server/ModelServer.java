@@ -3,6 +3,7 @@ package io.edgebid.node.executor.server;
 import static java.util.Objects.requireNonNull;
 
 import io.edgebid.api.json.Json;
+import io.edgebid.core.model.Timing;
 import io.edgebid.core.worker.LoadSample;
 import io.edgebid.core.worker.ModelStore;
 import io.edgebid.node.config.LoadMetric;
@@ -33,6 +34,10 @@ import org.jspecify.annotations.Nullable;
 
 /** The process of one model server. It writes its tasks' instructions, and passes each report to its task. */
 final class ModelServer implements CommandProcess.Listener {
+    private static final long MAX_SUSPECT_AGE = Timing.fromMillis(60_000);
+    /** The tasks that restart after one crash start within this time. */
+    private static final long MIN_CLEARED_LEAD = Timing.fromMillis(2000);
+
     private final ProcessContext context;
     private final String name;
     private final SecretReferences secrets;
@@ -76,7 +81,9 @@ final class ModelServer implements CommandProcess.Listener {
             boolean failed = stopping.join();
             onEnded.accept(failed);
             String reason = failed || killReason.isEmpty() ? "the model server failed: " + cause : killReason;
-            List.copyOf(tasksById.values()).forEach(task -> task.handleServerEnd(reason, failed));
+            List<ServerTask> tasks = List.copyOf(tasksById.values());
+            long clearedNanos = computeClearedNanos(tasks);
+            tasks.forEach(task -> task.handleServerEnd(reason, failed && task.getStartNanos() >= clearedNanos));
         });
     }
 
@@ -109,6 +116,17 @@ final class ModelServer implements CommandProcess.Listener {
         } catch (IllegalArgumentException e) {
             output.logLine("report ignored: " + e.getMessage());
         }
+    }
+
+    /**
+     * A crash soon after a task's start is probably caused by that task. Returns the time before which a task must have started
+     * to count as healthy: it then worked for longer than the newest took to crash the server.
+     */
+    private long computeClearedNanos(List<ServerTask> tasks) {
+        long newestNanos =
+                tasks.stream().mapToLong(ServerTask::getStartNanos).max().orElse(0);
+        long ageNanos = context.loop().nanoTime() - newestNanos;
+        return ageNanos > MAX_SUSPECT_AGE ? Long.MIN_VALUE : newestNanos - Math.max(ageNanos, MIN_CLEARED_LEAD);
     }
 
     ProcessHealth getHealth() {

@@ -73,6 +73,10 @@ public final class ServerTask implements PreparedExecution, TaskExecutor.Executi
     private boolean leaseExpired;
 
     private boolean stopAcknowledged;
+    private boolean serverFailed;
+    /** Of its creation, or its latest instruction to prepare or to start. */
+    private long startNanos;
+
     private String failure = "";
     private boolean notificationQueued;
     private long checkpointRequestNanos;
@@ -90,6 +94,7 @@ public final class ServerTask implements PreparedExecution, TaskExecutor.Executi
         this.reports = launch.createReports(context.host(), this);
         this.deadline = new LeaseDeadline(context.watchdog());
         this.clock = clock;
+        this.startNanos = context.loop().nanoTime();
         this.port = new PortHealth(launch.allocation().port());
         startWait();
     }
@@ -110,6 +115,10 @@ public final class ServerTask implements PreparedExecution, TaskExecutor.Executi
     /** Completes on the event loop once the server has freed the task's memory, before the worker learns that. */
     public CompletableFuture<?> getEnd() {
         return end;
+    }
+
+    synchronized long getStartNanos() {
+        return startNanos;
     }
 
     synchronized boolean isStopRequested() {
@@ -192,6 +201,11 @@ public final class ServerTask implements PreparedExecution, TaskExecutor.Executi
     @Override
     public synchronized boolean isInterrupted() {
         return failure.isEmpty();
+    }
+
+    @Override
+    public synchronized boolean hasServerFailed() {
+        return serverFailed;
     }
 
     @Override
@@ -324,13 +338,14 @@ public final class ServerTask implements PreparedExecution, TaskExecutor.Executi
         }
     }
 
-    /** A server that has not {@code failed} was killed because of another task, so this one restarts without a failure. */
+    /** Unless this task has {@code failed}, the server ended because of another, so this one restarts without a failure. */
     synchronized void handleServerEnd(String reason, boolean failed) {
         if (requested == Stage.STOP && startSent && failure.isEmpty() && !leaseExpired) {
             reports.recordInterruptedStop("the model server ended before it had stopped the task");
         }
         if (failure.isEmpty() && (failed || requested == Stage.PREPARE)) {
             failure = reason;
+            serverFailed = failed;
         }
         requested = Stage.STOP;
         markStopped();
@@ -399,6 +414,7 @@ public final class ServerTask implements PreparedExecution, TaskExecutor.Executi
         }
         if (requested == Stage.START && !startSent) {
             startSent = true;
+            startNanos = context.loop().nanoTime();
             return new Instruction("start", id, launch.createInput(resolvedParameters, /* withFencingToken= */ true));
         }
         if (checkpointDue) {
@@ -408,6 +424,7 @@ public final class ServerTask implements PreparedExecution, TaskExecutor.Executi
         if (requested == Stage.PREPARE && prepareDue && !prepareUnanswered) {
             prepareDue = false;
             prepareUnanswered = true;
+            startNanos = context.loop().nanoTime();
             return new Instruction(
                     "prepare", id, launch.createInput(resolvedParameters, /* withFencingToken= */ false));
         }
