@@ -1,5 +1,7 @@
 # Running without a quorum
 
+[Six voters](six-voters.md#the-fallback-committee-is-gone) have replaced this design.
+
 ## Problem
 
 Only a leader renewed worker leases, so a site that lost two voters stopped every task within 3 s, on healthy machines too.

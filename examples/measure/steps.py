@@ -232,7 +232,7 @@ async def kill_voters(city):
     await asyncio.sleep(OUTAGE_S)
     await asyncio.gather(*map(city.start_node, nodes))
     await asyncio.sleep(RECOVERY_S)
-    yield "quorum loss"
+    yield "loss of two voters"
 
 
 MOVES = {
@@ -243,4 +243,4 @@ MOVES = {
     "restart": restart_nodes,
     "change": change_task,
 }
-FAULTS = {"host-kill": kill_host, "wan-cut": cut_off_origin, "quorum-loss": kill_voters}
+FAULTS = {"host-kill": kill_host, "wan-cut": cut_off_origin, "voter-loss": kill_voters}

@@ -12,7 +12,7 @@ import threading
 import time
 import urllib.parse
 
-from records import group_by
+from records import count_voters, group_by
 
 EDGEBID = str(pathlib.Path(__file__).resolve().parents[2] / "bin" / "edgebid")
 DEFAULT_STOP_TIMEOUT_MS = 10_000
@@ -118,11 +118,14 @@ class Cluster:
         self.nodes = [Node(entry, document["token"]) for entry in document["nodes"]]
         self.sites = dict(group_by(self.nodes, lambda node: node.site))
         self.link_faults = {"partitions": [], "isolated_nodes": [], "changed_links": []}
+        # Those of release 0.5.0, whose site has three voters until the last is upgraded.
+        self.old_nodes = set()
         self.link_lock, self.file_lock = threading.Lock(), threading.Lock()
 
     def is_site_ready(self, site):
         states = [node.get_health() for node in self.sites[site]]
-        return all(state.get("ready") for state in states) and sum(state["voter"] for state in states) == 3
+        voter_count = count_voters(len(states)) if self.old_nodes.isdisjoint(self.sites[site]) else 3
+        return all(state.get("ready") for state in states) and sum(state["voter"] for state in states) == voter_count
 
     def set_broken_slots(self, node, slots):
         """Makes task.py fail on these slots of the node's machines. It needs enable_broken_slots."""
@@ -183,6 +186,7 @@ def start_cluster(city_path, directory, processes_per_site, extra_arguments=(), 
         subprocess.run([launcher, "cluster", "up", "--city", city_path, "--dir", directory,
                         "--processes-per-site", str(processes_per_site), *extra_arguments], check=True)
         cluster = Cluster(directory)
+        cluster.old_nodes.update(cluster.nodes if release_directory else ())
         yield cluster
     finally:
         subprocess.run([EDGEBID, "cluster", "down", "--dir", directory], check=False)

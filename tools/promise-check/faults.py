@@ -71,6 +71,7 @@ class FaultInjector:
             if not wait_until(lambda: self._reserve_site(node.site), SHUTDOWN_TIMEOUT_S + 2 * RECOVERY_TIMEOUT_S + LATE_RECOVERY_TIMEOUT_S):
                 return  # The site did not recover from another fault, which node.recovery reports.
             node.install_current_build()
+            self.cluster.old_nodes.remove(node)
             if not self._run_fault(node.site, "terminate", "any", "intact", upgraded_node=node):
                 return
             self.healthy_sites.append(node.site)

@@ -91,9 +91,10 @@ class OperatorChecker:
                      "operator.lowered_capacity", placed, answer, view)
 
     def check_corrupt_log(self):
-        node = self.list_voters("site-0")[0]
+        # This site has more machines than voters.
+        node = self.list_voters("site-2")[0]
         node.send_signal(signal.SIGKILL)
-        self.require(wait_until(lambda: len(self.list_voters("site-0")) == 3 and not node.is_alive(), TIMEOUT_S),
+        self.require(wait_until(lambda: len(self.list_voters("site-2")) == 6 and not node.is_alive(), TIMEOUT_S),
                      "operator.voter_replacement")
         with open(node.data_directory / "raft/log", "r+b") as log:
             log.seek(30)
@@ -104,13 +105,13 @@ class OperatorChecker:
         self.require(node.process.poll() == 1 and "corrupt" in output and "\tat " not in output,
                      "operator.corrupt_log", node.process.poll(), output)
         node.restart_process("empty")
-        self.require(wait_until(lambda: self.cluster.is_site_ready("site-0"), TIMEOUT_S), "operator.rejoin")
+        self.require(wait_until(lambda: self.cluster.is_site_ready("site-2"), TIMEOUT_S), "operator.rejoin")
 
     def check_forced_recovery(self):
         run_command(self.findings, 2, "quorum", "site", "recover", "--force", *self.site_options)
-        voters = self.list_voters("site-0")[:2]
+        voters = self.list_voters("site-0")[:3]
         placed = self.call_origin("POST", "/v1/tasks", TASK | {"id": "recovered", "machine": voters[0].index})
-        # A forced recovery keeps only what reached the surviving voter.
+        # A forced recovery keeps only what reached the surviving voters.
         time.sleep(0.5)
         for node in voters:
             node.send_signal(signal.SIGKILL)

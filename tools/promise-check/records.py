@@ -29,6 +29,10 @@ def read_directory(directory):
     return {path.stem: read_json_lines(path) for path in sorted(directory.glob("*.jsonl"))}
 
 
+def count_voters(process_count):
+    return 3 if process_count < 5 else min(process_count, 6)
+
+
 def group_by(rows, get_key):
     groups = collections.defaultdict(list)
     for row in rows:

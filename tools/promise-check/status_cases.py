@@ -132,7 +132,7 @@ class CaseChecker:
         self.require(len(self.list_executions("continue")) == 1, "recovery.continue", self.list_executions("continue"))
         self.findings.figures["return_s"] = round((runs[-1].start_us - cut_us) / SECOND_US, 2)
 
-    def check_quorum_loss(self):
+    def check_two_failures(self):
         """Kills two of the origin's five processes, both voters, for 15 s. One returns at once with an empty disk."""
         nodes = self.cluster.sites[ORIGIN]
         for node in nodes:
@@ -144,14 +144,14 @@ class CaseChecker:
         time.sleep(1)
         voters[0].restart_process("empty")
         time.sleep(14)
-        self.require(nodes[-1].send_request("GET", "/v1/site")[0] == 503, "case.not_provoked", "the origin has a quorum")
+        self.require(nodes[-1].send_request("GET", "/v1/site")[0] == 200, "recovery.two_failures", "the origin has no quorum")
         voters[1].restart_process("intact")
         self.require(wait_until(lambda: self.cluster.is_site_ready(ORIGIN), TIMEOUT_S), "operator.rejoin")
         time.sleep(4)
         for node in nodes:
             self.wait_until_ready(f"task-{node.index}")
             runs = self.list_executions(f"task-{node.index}")
-            self.require(len(runs) == (2 if node in voters else 1), "recovery.quorum_loss", runs)
+            self.require(len(runs) == (2 if node in voters else 1), "recovery.two_failures", runs)
             self.require(all(earlier.end_us <= later.start_us for earlier, later in itertools.pairwise(runs)), "P2.overlap", runs)
 
     def check_late_completion(self):
@@ -437,9 +437,9 @@ class CaseChecker:
 CASES = ("delayed_moves", "unreachable_host", "late_completion", "unhealthy_processes", "readiness", "oversized_checkpoint",
          "broken_machine", "broken_slot", "broken_site", "crash_loops", "shared_outage", "camera_outage", "intermittent_task",
          "drain", "site_drain", "refusal_reasons", "cooldown", "shedding", "priority", "remote_priority", "stored_refusals",
-         "ended_tasks", "return_to_origin", "quorum_loss")
+         "ended_tasks", "return_to_origin", "two_failures")
 WATERMARK_CASES = ("broken_site", "cooldown", "shedding")
-MACHINE_COUNTS = {("quorum_loss", ORIGIN): 5}
+MACHINE_COUNTS = {("two_failures", ORIGIN): 5}
 STOP_TIMEOUTS_MS = {"late_completion": 500, "unhealthy_processes": 500}
 # They would start thousands of processes.
 SIMULATED_CASES = ("stored_refusals", "ended_tasks")

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param policy the values that are set, by their keys in the directory file
  * @param originFractions the most that an origin, or {@code *} for any other, may take; 0 if it is not served
  * @param failureTolerance how many more voters may crash before the site loses its quorum
+ * @param rackTolerance the same for whole racks, where a machine without one counts as a rack; null before release 0.6.0
  * @param failingTaskCount this origin's tasks that have not been ready since an execution failed
  * @param unreachableTaskCount this origin's tasks whose host it cannot reach
  * @param delayedMoveCount acknowledged moves that a fault is delaying
@@ -26,6 +27,7 @@ public record SiteStatus(
         Amounts held,
         List<Integer> voters,
         int failureTolerance,
+        @Nullable Integer rackTolerance,
         int machineCount,
         int availableMachineCount,
         int pendingTaskCount,

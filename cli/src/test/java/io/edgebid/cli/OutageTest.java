@@ -125,8 +125,8 @@ class OutageTest {
         manifest.nodes().stream()
                 .filter(node -> killed.contains(node.toNodeId().index()))
                 .forEach(node -> ProcessHandle.of(node.pid()).orElseThrow().destroyForcibly());
-        waitForResults(survivingTasks.getFirst(), OUTAGE_FRAME_COUNT);
-        commands.runSiteCommand(0, ORIGIN, "site recover --force");
+        // Longer than a worker lease.
+        waitForResults(survivingTasks.getFirst(), 50);
         for (int machine : killed) {
             waitForResults("camera-" + machine, 20);
         }

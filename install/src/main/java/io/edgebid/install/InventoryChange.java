@@ -77,7 +77,7 @@ public record InventoryChange(List<String> added, List<String> removed, List<Str
                     .map(Member::getName)
                     .filter(revoked::contains)
                     .toList();
-            int tolerance = members.size() < Site.VOTER_COUNT ? 0 : 1;
+            int tolerance = members.size() < Site.MIN_VOTER_COUNT ? 0 : 1;
             if (lost.size() > tolerance) {
                 throw new IllegalArgumentException(
                         "removing or replacing " + lost + " can cost site " + site.id()
@@ -99,7 +99,7 @@ public record InventoryChange(List<String> added, List<String> removed, List<Str
     private void checkFounders(Inventory after, Inventory.SiteEntry site) {
         List<String> names =
                 after.listMembers(site).stream().map(Member::getName).toList();
-        List<String> founders = names.stream().limit(Site.VOTER_COUNT).toList();
+        List<String> founders = names.stream().limit(Site.MIN_VOTER_COUNT).toList();
         Predicate<String> isNew = name -> added.contains(name) || replaced.contains(name);
         if (founders.stream().allMatch(isNew) && !names.stream().allMatch(isNew)) {
             throw new IllegalArgumentException(

@@ -125,11 +125,8 @@ public record MachineSurvey(CityDirectory directory, CityState state) {
         Path configFile = directory.getMachineDirectory(member).resolve(NodeFiles.CONFIG_FILE_NAME);
         String expectedDigest =
                 ConfigFiles.of(configFile, NodeConfig.read(configFile)).computeDigest();
-        String siteId = member.site().id();
         URI url = member.machine().address().toApiUrl();
-        SiteAccess access = new SiteAccess(
-                siteId, List.of(url), state.getTokens(siteId).active().readOnly(), authorities);
-        return new SiteClient(transport, access)
+        return createClient(transport, member, authorities)
                 .getNode()
                 .handle((node, failure) -> node == null
                         ? new MachineStatus(
@@ -146,6 +143,27 @@ public record MachineSurvey(CityDirectory directory, CityState state) {
                                 node.certificateExpiry(),
                                 node,
                                 node.configError()));
+    }
+
+    /** Returns how many voters the site of {@code member} has now; 0 if it does not say. */
+    int countVoters(Member member) throws IOException {
+        try (ClientTransport transport = ClientTransport.createWithoutWarmUp(1)) {
+            return createClient(transport, member, state.formatAuthorities())
+                    .getSite()
+                    .handle((site, _) -> site == null ? 0 : site.voters().size())
+                    .join();
+        }
+    }
+
+    private SiteClient createClient(ClientTransport transport, Member member, String authorities) {
+        String siteId = member.site().id();
+        return new SiteClient(
+                transport,
+                new SiteAccess(
+                        siteId,
+                        List.of(member.machine().address().toApiUrl()),
+                        state.getTokens(siteId).active().readOnly(),
+                        authorities));
     }
 
     private static FileState compareFiles(NodeInfo node, String expectedDigest) {

@@ -1,9 +1,9 @@
 package io.edgebid.install;
 
 import io.edgebid.api.NodeInfo;
-import io.edgebid.core.model.Site;
 import io.edgebid.install.Inventory.Member;
 import io.edgebid.install.MachineSurvey.MachineStatus;
+import io.edgebid.node.replication.GroupSize;
 import java.io.IOException;
 import java.util.List;
 import java.util.Set;
@@ -15,7 +15,6 @@ import org.jspecify.annotations.Nullable;
  * generated files would carry both, and cut off two voters at once.
  */
 record RemovalCheck(MachineSurvey survey, Set<String> revoked) {
-    private static final int QUORUM_SIZE = Site.VOTER_COUNT / 2 + 1;
 
     void checkSites() throws IOException {
         Inventory inventory = survey.state().inventory();
@@ -25,12 +24,12 @@ record RemovalCheck(MachineSurvey survey, Set<String> revoked) {
                     .filter(member -> !revoked.contains(member.getName()))
                     .toList();
             if (remaining.size() < members.size()) {
-                checkRemaining(site.id(), remaining);
+                checkRemaining(site.id(), remaining, GroupSize.forNodeCount(members.size()));
             }
         }
     }
 
-    private void checkRemaining(String siteId, List<Member> remaining) throws IOException {
+    private void checkRemaining(String siteId, List<Member> remaining, GroupSize size) throws IOException {
         boolean hasEarlierRevocation = !revoked.containsAll(survey.state().listEverRevoked(siteId));
         Predicate<MachineStatus> isCurrent = status -> !hasEarlierRevocation || status.hasLatestSecrets();
         List<MachineStatus> statuses = survey.pollMachines(remaining, isCurrent, MachineSurvey.RELOAD_TIMEOUT);
@@ -38,12 +37,21 @@ record RemovalCheck(MachineSurvey survey, Set<String> revoked) {
                 .filter(status -> isCurrent.test(status) && isReadyVoter(status.node()))
                 .map(MachineStatus::machine)
                 .toList();
-        if (voters.size() < QUORUM_SIZE) {
+        // A site keeps three voters until it has all the live machines that a larger group needs.
+        Member voter = remaining.stream()
+                .filter(member -> voters.contains(member.getName()))
+                .findFirst()
+                .orElse(null);
+        boolean small = size != GroupSize.THREE
+                && voter != null
+                && survey.countVoters(voter) == GroupSize.THREE.getVoterCount();
+        int quorumSize = (small ? GroupSize.THREE : size).getCommitQuorum();
+        if (voters.size() < quorumSize) {
             String problem = hasEarlierRevocation
                     ? "the previous change of site " + siteId + " is not live, so this one could cost its quorum"
                     : "this change could cost site " + siteId + " its quorum";
             throw new IllegalArgumentException(
-                    problem + ": " + QUORUM_SIZE
+                    problem + ": " + quorumSize
                             + " of the machines that stay must be ready voters with their latest files, got " + voters
                             + "; copy the files and wait for 'edgebid city status', or pass --force if the site is not running");
         }

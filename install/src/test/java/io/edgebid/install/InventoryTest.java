@@ -161,6 +161,23 @@ class InventoryTest {
     }
 
     @Test
+    void warnsOfASiteThatOneMachineOrRackCanStop() throws IOException {
+        String twoRacks = TEXT.replace("- index: 0", "- index: 0\n        rack: x")
+                .replace("index: 1,", "index: 1, rack: x,")
+                .replace("index: 2,", "index: 2, rack: y,");
+
+        assertThat(LayoutWarnings.listWarnings(readInventory("three.yaml", twoRacks)))
+                .singleElement()
+                .asString()
+                .startsWith("site b has fewer than 3 machines");
+        assertThat(LayoutWarnings.listWarnings(
+                        readInventory("two.yaml", twoRacks.replace("index: 3,", "index: 3, rack: y,"))))
+                .first()
+                .asString()
+                .startsWith("site a stops if one rack fails");
+    }
+
+    @Test
     void machinesInheritFromTheirTypeTheirSiteAndTheDefaults() throws IOException {
         Inventory inventory = readInventory("city.yaml", TYPED_TEXT.replace("type: small", "type: Small"));
 

@@ -136,7 +136,7 @@ final class ChatDemo {
                 ProcessExecutorConfig.class,
                 "the demo's executor");
         return new ClusterSpec(
-                city, city.toDirectory(Site.VOTER_COUNT), null, executor.resolveWorkingDirectory(directory), false);
+                city, city.toDirectory(Site.MIN_VOTER_COUNT), null, executor.resolveWorkingDirectory(directory), false);
     }
 
     private static void waitUntilLoaded(SiteClient site, Path cityDirectory) throws IOException, InterruptedException {

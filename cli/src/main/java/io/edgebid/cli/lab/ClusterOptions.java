@@ -17,7 +17,7 @@ final class ClusterOptions {
             paramLabel = "N|all",
             converter = ProcessCountConverter.class,
             description = "Machine i of a site runs in process i mod N. At least 3, the default.")
-    int processesPerSite = Site.VOTER_COUNT;
+    int processesPerSite = Site.MIN_VOTER_COUNT;
 
     @Option(
             names = "--process-executor",

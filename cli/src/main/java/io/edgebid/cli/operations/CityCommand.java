@@ -5,12 +5,12 @@ import io.edgebid.api.ExitCodes;
 import io.edgebid.api.NodeInfo;
 import io.edgebid.cli.output.OutputOptions;
 import io.edgebid.cli.output.TerminalText;
-import io.edgebid.core.model.Site;
 import io.edgebid.install.CityDirectory;
 import io.edgebid.install.CityState;
 import io.edgebid.install.Inventory;
 import io.edgebid.install.Inventory.Member;
 import io.edgebid.install.InventoryChange;
+import io.edgebid.install.LayoutWarnings;
 import io.edgebid.install.MachineSurvey;
 import io.edgebid.install.MachineSurvey.MachineStatus;
 import io.edgebid.install.RotatingSecret.Stage;
@@ -181,12 +181,8 @@ public final class CityCommand {
                 options.add(CityDirectory.Option.UPDATE_ALL_SITES);
             }
             InventoryChange change = new CityDirectory(path).applyInventory(inventory, replaced, options);
-            for (Inventory.SiteEntry site : inventory.sites()) {
-                if (inventory.listMembers(site).size() < Site.VOTER_COUNT) {
-                    outputOptions.printDiagnostic("warning: site " + site.id()
-                            + " has fewer than 3 machines, so it tolerates no crash or restart");
-                }
-            }
+            LayoutWarnings.listWarnings(inventory)
+                    .forEach(warning -> outputOptions.printDiagnostic("warning: " + warning));
             printSummary(
                     "%d sites, %d machines. Added: %s. Removed: %s. Replaced: %s.%nChanged files: %s."
                             .formatted(

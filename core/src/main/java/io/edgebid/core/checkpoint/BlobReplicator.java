@@ -6,7 +6,6 @@ import io.edgebid.core.lease.WorkerLeases;
 import io.edgebid.core.model.BlobBuffers;
 import io.edgebid.core.model.Checkpoints;
 import io.edgebid.core.model.Quorum;
-import io.edgebid.core.model.Site;
 import io.edgebid.core.model.Timing;
 import io.edgebid.core.peer.PeerTable;
 import io.edgebid.core.proto.BlobCommand;
@@ -39,6 +38,9 @@ public final class BlobReplicator {
 
     /** A backup of a voter is whole only if the voter has each blob before its record, so the last one gets this long. */
     private static final long LAST_VOTER_TIMEOUT = Timing.fromMillis(1000);
+
+    /** Of five or six voters, two may fail. */
+    private static final int MAX_REQUIRED_COUNT = 3;
 
     /** The nodes of one site that have a blob. */
     record Source(String site, List<Integer> nodes) {}
@@ -262,8 +264,9 @@ public final class BlobReplicator {
         return true;
     }
 
+    /** One more than the voters that may fail at once. */
     private int getRequiredCount() {
-        return Math.clamp(quorum.getVoters().size(), 1, Site.QUORUM_VOTER_COUNT);
+        return Math.min(quorum.getCommitQuorum(), MAX_REQUIRED_COUNT);
     }
 
     private boolean isHealthy(int node) {

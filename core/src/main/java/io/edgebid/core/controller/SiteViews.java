@@ -128,6 +128,7 @@ record SiteViews(LeaderContext context, Components components, Quorum quorum) {
                         .setLeader(context.getNode().index())
                         .addAllVoters(quorum.getVoters())
                         .setFailureTolerance(quorum.getFailureTolerance())
+                        .setRackTolerance(quorum.getRackTolerance())
                         .setCapacity(toView(capacity.getTotal()))
                         .setCommitted(toView(capacity.getCommitted()))
                         .setHeld(toView(capacity.getHeld()))

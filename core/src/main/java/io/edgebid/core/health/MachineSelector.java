@@ -55,7 +55,7 @@ public final class MachineSelector {
     public Admission selectMachine(String origin, AnnouncementOrBuilder terms, IntPredicate isEligible) {
         TaskSpec spec = terms.getSpec();
         Resources demand = Resources.of(spec);
-        boolean keepsLease = !workers.getShutdowns().isLeaseLossImminent(origin);
+        boolean keepsLease = !workers.getShutdowns().isLeaseLossImminent();
         IntPredicate fits = machine -> keepsLease
                 && isEligible.test(machine)
                 && workers.canStart(machine, spec)

@@ -408,7 +408,7 @@ public final class ExecutionSupervisor {
             commands.stopExecution(reservation, StopReason.STOP_REASON_CANCELLED);
         } else if (isStopping(reservation)) {
             commands.stopExecution(reservation, StopReason.STOP_REASON_SUSPENDED);
-        } else if (workers.getShutdowns().isLeaseLossImminent(reservation.getOrigin())) {
+        } else if (workers.getShutdowns().isLeaseLossImminent()) {
             commands.stopExecution(reservation, StopReason.STOP_REASON_SHUTDOWN);
         } else if (executions.findProgress(reservation) != null) {
             return;
@@ -428,7 +428,7 @@ public final class ExecutionSupervisor {
     /** The end of a lease would kill these executions without their final states. */
     private void scheduleStopsBeforeQuorumLoss() {
         for (Reservation reservation : workers.getShutdowns().listExecutionsEndingWithQuorum()) {
-            if (workers.getShutdowns().isLeaseLossImminent(reservation.getOrigin())
+            if (workers.getShutdowns().isLeaseLossImminent()
                     && retryDueNanos.putIfAbsent(reservation.getHoldId(), context.getNowNanos()) == null) {
                 reportStatus(reservation);
                 context.endTransaction();

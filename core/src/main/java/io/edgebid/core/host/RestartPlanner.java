@@ -78,7 +78,7 @@ final class RestartPlanner {
                 || workers.isLeaving(reservation.getMachine())
                 // The site's own tasks wait here instead, since they may get no lease elsewhere while it is down.
                 || (!context.isLocal(reservation.getOrigin())
-                        && workers.getShutdowns().isLeaseLossImminent(reservation.getOrigin()))
+                        && workers.getShutdowns().isLeaseLossImminent())
                 || reservation.getStartCount() == FencingToken.MAX_START_COUNT) {
             reservation.setState(ReservationState.RESERVATION_STATE_RETURNED);
         } else if (workers.isAvailable(reservation.getMachine())
@@ -129,7 +129,7 @@ final class RestartPlanner {
         TaskSpec spec = reservation.getSpec();
         ResourcesByMachine claimed = claims.sumClaims(
                 spec.getPriority(), drained ? MoveCause.MOVE_CAUSE_DRAIN : MoveCause.MOVE_CAUSE_RECOVERY);
-        boolean keepsLease = !workers.getShutdowns().isShutdownEndingLeases(reservation.getOrigin());
+        boolean keepsLease = !workers.getShutdowns().isShutdownEndingQuorum();
         return selector.selectMachine(
                 reservation.getOrigin(),
                 Announcement.newBuilder()

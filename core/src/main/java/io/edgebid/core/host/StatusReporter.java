@@ -170,7 +170,7 @@ final class StatusReporter {
                 && executions.mayProduceResults(reservation)
                 && !executions.isSuspending(reservation)
                 && !workers.isShuttingDown(reservation.getMachine())
-                && !workers.getShutdowns().isLeaseLossImminent(reservation.getOrigin()));
+                && !workers.getShutdowns().isLeaseLossImminent());
         if (status.getPhase() == PlacementPhase.PLACEMENT_PHASE_SUSPENDED) {
             status.setEpochObsolete(RestartPlanner.hasObsoleteEpoch(context, reservation));
         }
@@ -211,7 +211,7 @@ final class StatusReporter {
         if (executions.isSuspending(reservation) || relocations.isStopping(reservation)) {
             return NotReadyReasons.MOVING;
         }
-        if (workers.getShutdowns().isLeaseLossImminent(reservation.getOrigin())) {
+        if (workers.getShutdowns().isLeaseLossImminent()) {
             return "a shutdown is ending the quorum of site %s".formatted(context.getSiteId());
         }
         if (started || executions.isInherited(reservation)) {

@@ -7,7 +7,6 @@ import io.edgebid.core.model.Quorum;
 import io.edgebid.core.model.Timing;
 import io.edgebid.core.proto.Reservation;
 import io.edgebid.core.proto.TaskSpec;
-import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
@@ -21,9 +20,6 @@ public final class ShutdownMonitor {
     private final Map<Integer, WorkerSession> sessionsByNode;
     /** The latest tick at which no shutdown was ending the quorum. */
     private long quorumStayingNanos = Timing.NEVER;
-
-    /** The same for the quorum and the fallback leases together. */
-    private long leasesStayingNanos = Timing.NEVER;
 
     /** The first tick at which every worker that shuts down had released its lease, which writes an entry. */
     private long releaseNanos;
@@ -51,9 +47,6 @@ public final class ShutdownMonitor {
         released = isAnyLeaving() && !isAnyStopping();
         if (!isShutdownEndingQuorum()) {
             quorumStayingNanos = context.getNowNanos();
-        }
-        if (!isShutdownEndingAllLeases()) {
-            leasesStayingNanos = context.getNowNanos();
         }
         voterExiting = isAnyLeaving()
                 && listEvacuatingNodes().isEmpty()
@@ -93,15 +86,8 @@ public final class ShutdownMonitor {
                 .anyMatch(session -> session.isLeaving() && workers.isReporting(session.node));
     }
 
-    /** Returns whether the nodes that shut down leave neither a quorum nor fallback leases, so that every task is killed. */
-    boolean isShutdownEndingAllLeases() {
-        return isShutdownEndingQuorum()
-                && countStayingNodes(sessionsByNode.keySet())
-                        < workers.getCommittees().getGrantingCountAfterShutdown();
-    }
-
-    /** Returns whether the nodes that shut down leave no quorum, so that every guest is killed. */
-    private boolean isShutdownEndingQuorum() {
+    /** Returns whether the nodes that shut down leave no quorum, so that every task is killed. */
+    public boolean isShutdownEndingQuorum() {
         return isAnyLeaving() && !isQuorumStaying(node -> !progress.isStalled(node));
     }
 
@@ -113,8 +99,11 @@ public final class ShutdownMonitor {
     }
 
     private boolean isQuorumStaying(Predicate<Integer> canCommit) {
-        List<Integer> voters = quorum.getVoters();
-        return countStayingNodes(voters.stream().filter(canCommit).toList()) > voters.size() / 2;
+        return quorum.getVoters().stream()
+                        .filter(canCommit)
+                        .filter(this::isStaying)
+                        .count()
+                >= quorum.getCommitQuorum();
     }
 
     /** Returns whether this site's shutdown would end the lease of its task at another site, since no witness renews that. */
@@ -124,21 +113,14 @@ public final class ShutdownMonitor {
                 && isShutdownEndingQuorum();
     }
 
-    /** Returns whether the tasks of {@code origin} must stop on every machine, since voters are about to exit and end their leases. */
-    public boolean isLeaseLossImminent(String origin) {
-        return voterExiting && hasShutdownLongBeenEndingLeases(origin);
+    /** Returns whether the tasks must stop on every machine, since voters are about to exit and end their leases. */
+    public boolean isLeaseLossImminent() {
+        return voterExiting && hasShutdownLongBeenEndingQuorum();
     }
 
     /** A late heartbeat, or a new leader's lack of reports, makes {@link #isShutdownEndingQuorum} true for a moment. */
     public boolean hasShutdownLongBeenEndingQuorum() {
         return context.getObservedAge(quorumStayingNanos) > WorkerLeases.REPORT_TIMEOUT && isShutdownEndingQuorum();
-    }
-
-    private boolean hasShutdownLongBeenEndingLeases(String origin) {
-        return context.isLocal(origin)
-                ? context.getObservedAge(leasesStayingNanos) > WorkerLeases.REPORT_TIMEOUT
-                        && isShutdownEndingAllLeases()
-                : hasShutdownLongBeenEndingQuorum();
     }
 
     /** Lists the executions of the remaining nodes that the exit of those that shut down would kill. */
@@ -150,23 +132,9 @@ public final class ShutdownMonitor {
                                 machine < context.getSite().machines().size()
                                         && !workers.isLeaving(machine)
                                         && !workers.isDead(machine))
-                        .filter(reservation ->
-                                reservation.getExecutionId() != 0 && isShutdownEndingLeases(reservation.getOrigin()))
+                        .filter(reservation -> reservation.getExecutionId() != 0)
                         .toList()
                 : List.of();
-    }
-
-    /** Fallback leases cover only the site's own tasks. */
-    public boolean isShutdownEndingLeases(String origin) {
-        return context.isLocal(origin) ? isShutdownEndingAllLeases() : isShutdownEndingQuorum();
-    }
-
-    private int countStayingNodes(Collection<Integer> nodes) {
-        int stayingCount = 0;
-        for (int node : nodes) {
-            stayingCount += isStaying(node) ? 1 : 0;
-        }
-        return stayingCount;
     }
 
     private boolean isStaying(int node) {

@@ -32,7 +32,7 @@ public final class WorkerCommands {
 
     private final LeaderContext context;
     private final SiteLeaseHolder siteLeases;
-    private final CommitteeManager committees;
+
     private final Map<Integer, WorkerSession> sessionsByNode;
     private final List<WorkerSession> sessionsByMachine;
     private final List<WorkerSession> sessionsWithCommand = new ArrayList<>();
@@ -43,19 +43,18 @@ public final class WorkerCommands {
     WorkerCommands(
             LeaderContext context,
             SiteLeaseHolder siteLeases,
-            CommitteeManager committees,
             Map<Integer, WorkerSession> sessionsByNode,
             List<WorkerSession> sessionsByMachine) {
         this.context = context;
         this.siteLeases = siteLeases;
-        this.committees = committees;
         this.sessionsByNode = sessionsByNode;
         this.sessionsByMachine = sessionsByMachine;
     }
 
     /** The caller repeats this until the worker reports the execution. */
     public void startExecution(Assignment assignment) {
-        if (!committees.allowsStarts()) {
+        // Executions that the ledger has lost may still run.
+        if (context.isReconciling()) {
             return;
         }
         WorkerSession session = sessionsByMachine.get(assignment.getMachine());

@@ -34,7 +34,7 @@ public final class WorkerLeases {
     private final SiteLeaseHolder siteLeases;
     private final Map<Integer, WorkerSession> sessionsByNode = new LinkedHashMap<>();
     private final List<WorkerSession> sessionsByMachine = new ArrayList<>();
-    private final CommitteeManager committees;
+    private final CommitteeRetirement committees;
     private final WorkerCommands commands;
     private final WorkerCapabilities capabilities;
     private final ShutdownMonitor shutdowns;
@@ -50,8 +50,8 @@ public final class WorkerLeases {
             session.machines.add(sessionsByMachine.size());
             sessionsByMachine.add(session);
         }
-        this.committees = new CommitteeManager(context, sessionsByNode);
-        this.commands = new WorkerCommands(context, siteLeases, committees, sessionsByNode, sessionsByMachine);
+        this.committees = new CommitteeRetirement(context);
+        this.commands = new WorkerCommands(context, siteLeases, sessionsByNode, sessionsByMachine);
         this.capabilities = new WorkerCapabilities(context, sessionsByNode, sessionsByMachine, this::isAvailable);
         this.shutdowns = new ShutdownMonitor(context, quorum, this, sessionsByNode);
     }
@@ -64,7 +64,7 @@ public final class WorkerLeases {
         return shutdowns;
     }
 
-    public CommitteeManager getCommittees() {
+    public CommitteeRetirement getCommittees() {
         return committees;
     }
 
@@ -163,7 +163,7 @@ public final class WorkerLeases {
         return lapsedMachines;
     }
 
-    /** Returns whether a lapsed machine may still run this site's own tasks, under a fallback lease. */
+    /** Returns whether a lapsed machine may still run this site's own tasks, under a fallback lease of release 0.5.0. */
     public boolean mayRunOwnTasks(int machine) {
         return mayRunOwnTasks(sessionsByMachine.get(machine));
     }
@@ -255,7 +255,7 @@ public final class WorkerLeases {
     }
 
     private boolean isAvailable(WorkerSession session) {
-        return isResponsive(session) && !session.evacuating && !shutdowns.isShutdownEndingAllLeases();
+        return isResponsive(session) && !session.evacuating && !shutdowns.isShutdownEndingQuorum();
     }
 
     private boolean isResponsive(WorkerSession session) {

@@ -2,7 +2,10 @@ package io.edgebid.core.model;
 
 import io.edgebid.core.proto.TaskSpec;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The declared shape of one site.
@@ -11,11 +14,8 @@ import java.util.List;
  * @param machines by machine index
  */
 public record Site(String id, String district, long uplinkMbps, List<Machine> machines, SitePolicy policy) {
-    /** The fewest of which a majority survives one crash. */
-    public static final int VOTER_COUNT = 3;
-
-    /** A majority. Data on this many disks is durable, and the failure of this many voters ends the quorum. */
-    public static final int QUORUM_VOTER_COUNT = VOTER_COUNT / 2 + 1;
+    /** The fewest of which a majority survives one crash. Larger sites have five or six voters. */
+    public static final int MIN_VOTER_COUNT = 3;
 
     /** Bounds the scan of each admission, and a listing of the machines. */
     public static final int MAX_MACHINE_COUNT = 1_000;
@@ -53,7 +53,7 @@ public record Site(String id, String district, long uplinkMbps, List<Machine> ma
      * without a rack, or that this directory lacks, is a failure domain of its own.
      */
     public String getFailureDomain(int node) {
-        String rack = node < machines.size() ? machines.get(node).rack() : null;
+        String rack = findRack(node);
         return rack == null ? "machine " + node : "rack " + rack;
     }
 
@@ -62,9 +62,52 @@ public record Site(String id, String district, long uplinkMbps, List<Machine> ma
         return !machines.isEmpty() && index >= machines.size() && index < MAX_MACHINE_COUNT;
     }
 
-    /** Returns the nodes that form the site's first Raft group. */
+    /** Returns three nodes that are voters of the site's first group, whatever its size. */
     public List<Integer> listInitialVoters() {
-        return listNodes().stream().limit(VOTER_COUNT).toList();
+        return chooseVoters(List.of(), listNodes(), MIN_VOTER_COUNT);
+    }
+
+    /**
+     * Returns {@code voters} and further {@code candidates}, up to {@code count} nodes in ascending order. Each is the first
+     * candidate in a failure domain with the fewest voters so far.
+     */
+    public List<Integer> chooseVoters(List<Integer> voters, List<Integer> candidates, int count) {
+        List<Integer> chosen = new ArrayList<>(voters);
+        List<Integer> remaining = new ArrayList<>(candidates);
+        remaining.removeAll(chosen);
+        while (chosen.size() < count && !remaining.isEmpty()) {
+            Integer next = Collections.min(remaining, Comparator.comparingInt(node -> countInDomain(chosen, node)));
+            remaining.removeIf(next::equals);
+            chosen.add(next);
+        }
+        return chosen.stream().sorted().toList();
+    }
+
+    /** Returns how many of {@code nodes} fail together with {@code node}. */
+    public int countInDomain(List<Integer> nodes, int node) {
+        String rack = findRack(node);
+        int count = 0;
+        for (int other : nodes) {
+            count += other == node || (rack != null && rack.equals(findRack(other))) ? 1 : 0;
+        }
+        return count;
+    }
+
+    /** Returns how many failure domains may fail, whichever they are, so that {@code quorum} of {@code voters} remain. */
+    public int computeRackTolerance(List<Integer> voters, int quorum) {
+        List<Integer> remaining = new ArrayList<>(voters);
+        int domainCount = 0;
+        while (remaining.size() >= quorum) {
+            String largest = getFailureDomain(
+                    Collections.max(remaining, Comparator.comparingInt(node -> countInDomain(remaining, node))));
+            remaining.removeIf(node -> getFailureDomain(node).equals(largest));
+            domainCount++;
+        }
+        return Math.max(0, domainCount - 1);
+    }
+
+    private @Nullable String findRack(int node) {
+        return node < machines.size() ? machines.get(node).rack() : null;
     }
 
     /** Returns this site with absent machines added until it has {@code machineCount} indexes. */

@@ -101,11 +101,7 @@ final class ExecutionRunner {
     List<ExecutionStatus> describeForHeartbeat(boolean digestMatched, long nowNanos) {
         changes.clear();
         List<ExecutionStatus> statuses = new ArrayList<>(stopped.values());
-        // Without a leader no checkpoint is stored and no blob is deleted, so periodic ones go to this node's disk.
         boolean hasLeader = nowNanos < leases.getExpiryNanos(null);
-        if (!hasLeader && !running.isEmpty()) {
-            saved.offerSnapshots(running.values().stream().map(RunningExecution::describeForDisk), nowNanos);
-        }
         rotationIndex = (rotationIndex + ROTATED_STATUS_COUNT) % Math.max(1, running.size());
         int index = 0;
         for (RunningExecution execution : running.values()) {
@@ -132,7 +128,7 @@ final class ExecutionRunner {
             // One pass, since reading each execution from memory is most of a step's cost.
             List<RunningExecution> changed = new ArrayList<>();
             for (RunningExecution execution : running.values()) {
-                execution.advance(nowNanos, leases.getRunningExpiryNanos(execution.siteLease));
+                execution.advance(nowNanos, leases.getExpiryNanos(execution.siteLease));
                 if (execution.isComplete() || execution.hasChanged()) {
                     changed.add(execution);
                 }
@@ -155,7 +151,7 @@ final class ExecutionRunner {
     void takeCheckpoint(TakeCheckpoint request, long nowNanos) {
         RunningExecution execution = running.get(request.getExecutionId());
         if (execution != null && execution.stopReason == null) {
-            execution.advance(nowNanos, leases.getRunningExpiryNanos(execution.siteLease));
+            execution.advance(nowNanos, leases.getExpiryNanos(execution.siteLease));
             execution.requestCheckpoint(
                     request.getId(), nowNanos, takenNanos -> handleCheckpoint(request.getExecutionId(), takenNanos));
         }
@@ -301,7 +297,7 @@ final class ExecutionRunner {
         }
         execution.cancelled |= reason == StopReason.STOP_REASON_CANCELLED;
         if (execution.stopReason == null) {
-            execution.advance(nowNanos, leases.getRunningExpiryNanos(execution.siteLease));
+            execution.advance(nowNanos, leases.getExpiryNanos(execution.siteLease));
             execution.stopReason = reason;
             execution.execution.stop();
         }
@@ -330,7 +326,7 @@ final class ExecutionRunner {
         stopExpired(nowNanos);
         RunningExecution execution = running.get(executionId);
         if (execution != null && !removeIfEnded(execution, nowNanos)) {
-            execution.advance(nowNanos, leases.getRunningExpiryNanos(execution.siteLease));
+            execution.advance(nowNanos, leases.getExpiryNanos(execution.siteLease));
             if (execution.hasChanged()) {
                 queueStatus(execution, nowNanos);
             }
@@ -376,7 +372,7 @@ final class ExecutionRunner {
         }
         earliestExpiryNanos = Long.MAX_VALUE;
         for (RunningExecution execution : List.copyOf(running.values())) {
-            if (!leases.isKillDue(leases.getRunningExpiryNanos(execution.siteLease), nowNanos)) {
+            if (!leases.isKillDue(leases.getExpiryNanos(execution.siteLease), nowNanos)) {
                 trackExpiry(execution);
             } else if (!execution.isKilled()) {
                 leaseExpiryCount++;
@@ -394,6 +390,6 @@ final class ExecutionRunner {
     }
 
     private void trackExpiry(RunningExecution execution) {
-        earliestExpiryNanos = Math.min(earliestExpiryNanos, leases.getRunningExpiryNanos(execution.siteLease));
+        earliestExpiryNanos = Math.min(earliestExpiryNanos, leases.getExpiryNanos(execution.siteLease));
     }
 }

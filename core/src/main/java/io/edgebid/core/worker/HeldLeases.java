@@ -18,7 +18,6 @@ final class HeldLeases {
     private final long killMarginNanos;
     private final Map<LeaseId, SiteLease> siteLeases = new HashMap<>();
     private long leaseExpiryNanos = Timing.NEVER;
-    private long fallbackExpiryNanos = Timing.NEVER;
 
     /** {@code killMarginNanos} is that of {@link TaskExecutor#getKillMarginNanos}. */
     HeldLeases(long killMarginNanos) {
@@ -45,18 +44,6 @@ final class HeldLeases {
     /** Returns when the shorter of the worker lease and {@code siteLease} ends. */
     long getExpiryNanos(@Nullable SiteLease siteLease) {
         return siteLease == null ? leaseExpiryNanos : Math.min(leaseExpiryNanos, siteLease.expiryNanos);
-    }
-
-    void setFallbackExpiry(long expiryNanos) {
-        fallbackExpiryNanos = expiryNanos;
-    }
-
-    /**
-     * The same for an execution that is already running, which at its origin a {@link FallbackLease} covers too. That lease
-     * starts nothing, since a command of any age could then do so.
-     */
-    long getRunningExpiryNanos(@Nullable SiteLease siteLease) {
-        return siteLease == null ? Math.max(leaseExpiryNanos, fallbackExpiryNanos) : getExpiryNanos(siteLease);
     }
 
     /** Returns whether an execution whose leases end at {@code expiryNanos} must be killed. */

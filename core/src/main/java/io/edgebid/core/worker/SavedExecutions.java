@@ -21,14 +21,9 @@ import org.jspecify.annotations.Nullable;
 final class SavedExecutions {
     /** The leader acknowledges a stop after the next heartbeat, and a completion with its commit. */
     private static final long STOP_WRITE_DELAY = 2 * Timing.WORKER_HEARTBEAT_INTERVAL;
-    /** With the worker lease that precedes the first, this keeps the loss of a crash under 10 s. */
-    private static final long SNAPSHOT_INTERVAL = Timing.fromMillis(3000);
-    /** A leader that has been back for this long has stored a newer checkpoint. */
-    private static final long SNAPSHOT_RETENTION = Timing.fromMillis(10_000);
 
     private enum Kind {
-        /** The state of a running execution. */
-        SNAPSHOT,
+
         /** A completion or a final state that the ordinary statuses report. */
         RESULT,
         LATE
@@ -54,7 +49,7 @@ final class SavedExecutions {
     private final ExecutionStore store;
     private final BlobStore blobs;
     private final Map<Long, Entry> entriesByExecutionId = new LinkedHashMap<>();
-    private long snapshotNanos = Timing.NEVER;
+
     private boolean fileOutdated;
     private boolean writing;
 
@@ -82,14 +77,6 @@ final class SavedExecutions {
             if (entry.kind == Kind.RESULT && (!entry.status.getCompleted() || hasLargeState(entry.status))) {
                 putEntry(Kind.LATE, entry.status, nowNanos);
             }
-        }
-    }
-
-    /** Takes the states of the running executions of a worker without a leader, unless the previous ones are recent. */
-    void offerSnapshots(Stream<ExecutionStatus> statuses, long nowNanos) {
-        if (nowNanos - snapshotNanos >= SNAPSHOT_INTERVAL) {
-            snapshotNanos = nowNanos;
-            statuses.forEach(status -> putEntry(status.getCompleted() ? Kind.RESULT : Kind.SNAPSHOT, status, nowNanos));
         }
     }
 
@@ -136,12 +123,8 @@ final class SavedExecutions {
     /** Starts the write that is due. */
     void step(long nowNanos) {
         boolean due = false;
-        for (Entry entry : List.copyOf(entriesByExecutionId.values())) {
-            if (entry.kind == Kind.SNAPSHOT && nowNanos - entry.dueNanos > SNAPSHOT_RETENTION) {
-                removeExecution(entry.status.getExecutionId());
-            } else {
-                due |= !entry.written && nowNanos >= entry.dueNanos;
-            }
+        for (Entry entry : entriesByExecutionId.values()) {
+            due |= !entry.written && nowNanos >= entry.dueNanos;
         }
         if (writing || !(due || fileOutdated)) {
             return;

@@ -95,13 +95,6 @@ public final class Worker {
         return leases.getExpiryNanos(null);
     }
 
-    /** See {@link FallbackLease}. */
-    void setFallbackExpiry(long expiryNanos, long nowNanos) {
-        // Before any renewal: the leader may already have restarted these tasks elsewhere.
-        executions.stopExpired(nowNanos);
-        leases.setFallbackExpiry(expiryNanos);
-    }
-
     public List<Assignment> listRunningAssignments() {
         return executions.listRunningAssignments();
     }

@@ -173,6 +173,16 @@ class ControlRequestTest implements Quorum {
     }
 
     @Override
+    public int getCommitQuorum() {
+        return 1;
+    }
+
+    @Override
+    public int getRackTolerance() {
+        return 0;
+    }
+
+    @Override
     public int getFailureTolerance() {
         return 0;
     }

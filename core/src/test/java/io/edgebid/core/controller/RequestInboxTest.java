@@ -158,6 +158,16 @@ class RequestInboxTest implements Quorum {
     }
 
     @Override
+    public int getCommitQuorum() {
+        return 1;
+    }
+
+    @Override
+    public int getRackTolerance() {
+        return 0;
+    }
+
+    @Override
     public int getFailureTolerance() {
         return 0;
     }

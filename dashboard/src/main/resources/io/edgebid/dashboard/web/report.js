@@ -80,7 +80,7 @@ function showFaults() {
       createId(site),
       formatCount(count),
       `${formatScenarioTime(firstMs)} to ${formatScenarioTime(lastMs)}`,
-      excused ? "Excused: a majority of the site's voters was down or cut off" : "Violation: the site had a quorum",
+      excused ? "Excused: too many of the site's voters were down or cut off" : "Violation: the site had a quorum",
     ]),
   );
 }

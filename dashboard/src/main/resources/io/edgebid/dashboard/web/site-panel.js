@@ -67,6 +67,7 @@ export function showSiteDetail(site) {
           `${formatCount(status.available_machine_count)} of ${formatCount(status.machine_count)} available`,
         ],
         ["Crashes tolerated", formatCount(status.failure_tolerance)],
+        ["Rack failures tolerated", status.rack_tolerance === undefined ? "–" : formatCount(status.rack_tolerance)],
         ["Voters", status.voters.map((voter) => (voter === status.leader ? `${voter} (leader)` : voter)).join(", ")],
         ["District", createId(location.district || "–")],
       ]),

@@ -119,6 +119,7 @@ interface SiteStatus {
   quarantined_machine_count: number;
   quarantined_slot_count: number;
   failure_tolerance: number;
+  rack_tolerance?: number;
   shedding: boolean;
   draining: boolean;
   draining_machines: number[];

@@ -8,6 +8,7 @@ import io.edgebid.lab.record.HistoryLine;
 import io.edgebid.lab.record.HistoryLine.AppliedFault;
 import io.edgebid.lab.scenario.MachineSelector;
 import io.edgebid.lab.scenario.WorkloadEvent;
+import io.edgebid.node.replication.GroupSize;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -62,7 +63,7 @@ record HostFault(
         List<String> separatedSites = new ArrayList<>();
         for (Site site : directory.getSites()) {
             // A site is on the side of most of its voters, and its nodes on the other side count as isolated.
-            List<Integer> voters = site.listInitialVoters();
+            List<Integer> voters = GroupSize.listFirstVoters(site);
             long hitVoterCount = voters.stream()
                     .filter(index -> hitNodes.contains(new NodeId(site.id(), index)))
                     .count();

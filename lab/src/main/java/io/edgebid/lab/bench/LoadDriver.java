@@ -263,7 +263,8 @@ final class LoadDriver implements ReplayTarget {
                 .map(node -> node.apiUrl().getHost())
                 .distinct()
                 .count();
-        return Math.toIntExact(Math.ceilDiv(hostCount * Runtime.getRuntime().availableProcessors(), Site.VOTER_COUNT));
+        return Math.toIntExact(
+                Math.ceilDiv(hostCount * Runtime.getRuntime().availableProcessors(), Site.MIN_VOTER_COUNT));
     }
 
     /** The preload has warmed the driver's request path; this keeps GC, and by default connection set-up, out of the waits. */

@@ -1,6 +1,5 @@
 package io.edgebid.lab.check;
 
-import io.edgebid.core.model.Committees;
 import io.edgebid.core.model.Site;
 import io.edgebid.lab.check.SiteOutages.MachineOutage;
 import io.edgebid.lab.recorder.ExecutionLine.Reason;
@@ -10,13 +9,12 @@ import java.util.function.Consumer;
 import java.util.stream.Stream;
 
 /**
- * A task at its origin outlives that site's quorum, and one with {@code on_origin_unreachable: return} runs again soon after
+ * A task at a site of five or more processes outlives any two others, and one with {@code on_origin_unreachable: return} runs again soon after
  * its host is cut off from its origin.
  */
 public record ContinuityCheck(RunIndex run, Consumer<Violation> violations) {
     public static final long MAX_RETURN_US = 6_000_000;
-    /** A node joins its committee within this time of being ready. */
-    private static final long MAX_JOIN_US = 1_000_000;
+    private static final int TOLERATED_COUNT = 2;
 
     void checkRun() {
         for (TaskTimeline task : run.getTasks()) {
@@ -40,7 +38,7 @@ public record ContinuityCheck(RunIndex run, Consumer<Violation> violations) {
         }
     }
 
-    /** A process that has failed may not have rejoined the committee, so every earlier fault at the site counts. */
+    /** A process that has failed may not have rejoined the voters, so every earlier fault at the site counts. */
     private void checkLeaseExpiry(Execution execution) {
         String site = execution.site();
         FaultTimeline faults = run.getFaults();
@@ -48,28 +46,17 @@ public record ContinuityCheck(RunIndex run, Consumer<Violation> violations) {
                 .filter(machine -> machine.outage().scheduledUs() <= execution.stopUs() + run.getClockErrorUs())
                 .toList();
         Interval lease = new Interval(execution.stopUs() - FaultTimeline.MAX_LEASE_US, execution.stopUs());
-        if (hasCommittee(site)
-                && faults.listQuorumOutages(site).stream().anyMatch(outage -> outage.overlaps(lease))
-                && outages.stream().map(MachineOutage::process).distinct().count() <= Site.QUORUM_VOTER_COUNT
-                && outages.stream()
-                        .allMatch(machine -> machine.machine() != execution.machine()
-                                && machine.outage().scheduledUs() > execution.startUs() + MAX_JOIN_US)) {
-            violations.accept(Rule.STOPPED_WITHOUT_QUORUM.createViolation(
+        if (faults.getToleratedCount(site) >= TOLERATED_COUNT
+                && outages.stream().anyMatch(machine -> machine.outage().overlaps(lease))
+                && outages.stream().map(MachineOutage::process).distinct().count() <= TOLERATED_COUNT
+                && outages.stream().allMatch(machine -> machine.machine() != execution.machine())) {
+            violations.accept(Rule.STOPPED_BY_TWO_FAILURES.createViolation(
                     execution.stopUs(),
                     site,
                     execution.task(),
                     "lost its lease on " + execution.formatLocation()
                             + ", although at most two other processes of its origin had failed"));
         }
-    }
-
-    /** A run has one limit on the processes of a site, which the record shows only in their total. */
-    private boolean hasCommittee(String site) {
-        int smallerTotal = run.getDirectory().getSites().stream()
-                .mapToInt(other -> Math.min(other.machines().size(), Committees.MIN_NODE_COUNT - 1))
-                .sum();
-        return run.getDirectory().getSite(site).machines().size() >= Committees.MIN_NODE_COUNT
-                && run.getRecord().metadata().processCount() > smallerTotal;
     }
 
     private void checkReturn(TaskTimeline task, Submit submit, Execution hosted, Outage cut) {

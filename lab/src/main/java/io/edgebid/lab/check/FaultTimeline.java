@@ -45,10 +45,15 @@ public final class FaultTimeline {
         }
     }
 
-    /** Returns when a majority of the voters of {@code site} was down or cut off from the others, in order. */
+    /** Returns when too many voters of {@code site} were down or cut off for a quorum, in order. */
     public List<Outage> listQuorumOutages(String site) {
         SiteOutages outages = outagesBySite.get(site);
         return outages == null ? List.of() : outages.getQuorumOutages();
+    }
+
+    int getToleratedCount(String site) {
+        SiteOutages outages = outagesBySite.get(site);
+        return outages == null ? 0 : outages.getToleratedCount();
     }
 
     public List<Outage> listMachineOutages(String site, int machine) {

@@ -38,7 +38,7 @@ public enum Rule {
     /** A {@code return} task does not run at its origin in time after a cut from its host. */
     RETURN_OVERDUE("P3"),
     /** The loss of two nodes of five or more stops a task of their own site on another machine. */
-    STOPPED_WITHOUT_QUORUM("P3"),
+    STOPPED_BY_TWO_FAILURES("P3"),
     /** A task starts from bytes that were never its state. */
     STATE_CORRUPT("P3"),
     /** After a planned move, a task starts from another state than the one with which it stopped. */

@@ -20,6 +20,7 @@ import io.edgebid.lab.scenario.WorkloadEvent.Pause;
 import io.edgebid.lab.scenario.WorkloadEvent.Restart;
 import io.edgebid.lab.scenario.WorkloadEvent.Resume;
 import io.edgebid.lab.scenario.WorkloadEvent.SlowFault;
+import io.edgebid.node.replication.GroupSize;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -35,7 +36,7 @@ final class SiteOutages {
     /** Entries that were committed just before a fault may be applied this much later. */
     static final long MAX_APPLY_DELAY_US = 500_000;
 
-    private final int machineCount;
+    private final int processCount;
     private final List<MachineOutage> machineOutages = new ArrayList<>();
     private final List<Outage> quorumOutages = new ArrayList<>();
 
@@ -48,7 +49,7 @@ final class SiteOutages {
 
     /** {@code faults} are those of the whole city, in order of application. */
     SiteOutages(CitySite site, List<HistoryLine> faults, RunRecord record) {
-        machineCount = site.machines().stream().mapToInt(MachineGroup::count).sum();
+        processCount = Math.min(countMachines(site), computeProcessLimit(record));
         for (int index = 0; index < faults.size(); index++) {
             HistoryLine line = faults.get(index);
             if (line.event() instanceof MachineFault fault
@@ -75,6 +76,26 @@ final class SiteOutages {
         }
     }
 
+    private static int countMachines(CitySite site) {
+        return site.machines().stream().mapToInt(MachineGroup::count).sum();
+    }
+
+    /** A run has one limit on the processes of a site, which the record shows only in their total. Above six it does not matter. */
+    private static int computeProcessLimit(RunRecord record) {
+        int limit = Site.MIN_VOTER_COUNT;
+        while (limit < GroupSize.SIX.getVoterCount()
+                && countProcesses(record, limit) < record.metadata().processCount()) {
+            limit++;
+        }
+        return limit;
+    }
+
+    private static int countProcesses(RunRecord record, int limit) {
+        return record.city().sites().stream()
+                .mapToInt(site -> Math.min(countMachines(site), limit))
+                .sum();
+    }
+
     List<MachineOutage> getMachineOutages() {
         return machineOutages;
     }
@@ -97,7 +118,7 @@ final class SiteOutages {
             return requireNonNullElse(line.appliedFault().voters(), List.of()).contains(machine);
         }
         if (fault.machine() == MachineSelector.Role.ALL) {
-            return machine < Site.VOTER_COUNT;
+            return machine < GroupSize.forNodeCount(processCount).getVoterCount();
         }
         return requireNonNullElse(line.appliedFault().wasVoter(), false) && machine == getProcess(line, fault, machine);
     }
@@ -120,7 +141,7 @@ final class SiteOutages {
 
     /**
      * An observation relies on the nodes' own view of who votes, so it counts only as far as the history explains it. It
-     * must begin with two failed processes, or with one while the site recovers from the previous outage, and it ends
+     * must begin with more failed processes than the site tolerates, or with one while the site recovers from the previous outage, and it ends
      * at most {@link #MAX_STARTUP_US} after the last repair.
      */
     private void addObservedOutage(QuorumOutage observed) {
@@ -141,8 +162,11 @@ final class SiteOutages {
         }
     }
 
-    private int getToleratedCount() {
-        return (Math.min(machineCount, Site.VOTER_COUNT) - 1) / 2;
+    /** Returns how many processes may fail at once without ending the quorum. */
+    int getToleratedCount() {
+        return processCount < Site.MIN_VOTER_COUNT
+                ? 0
+                : GroupSize.forNodeCount(processCount).getFailureTolerance();
     }
 
     private void findQuorumOutages(List<LedgerLine> ledger) {

@@ -52,7 +52,7 @@ public record ClusterManifest(
 
     /** Returns the least {@code --processes-per-site} that gives these nodes. */
     public int countProcessesPerSite() {
-        return nodes.stream().mapToInt(node -> node.toNodeId().index() + 1).reduce(Site.VOTER_COUNT, Math::max);
+        return nodes.stream().mapToInt(node -> node.toNodeId().index() + 1).reduce(Site.MIN_VOTER_COUNT, Math::max);
     }
 
     /** Returns a client for each node that never fails over to another. */

@@ -20,7 +20,7 @@ public record ClusterSpec(
         boolean apiTls) {
     /** Returns {@code city} with the default process count and policy. */
     public static ClusterSpec of(City city) {
-        return new ClusterSpec(city, city.toDirectory(Site.VOTER_COUNT), null, null, false);
+        return new ClusterSpec(city, city.toDirectory(Site.MIN_VOTER_COUNT), null, null, false);
     }
 
     /** Returns the address on which a node of {@code host} listens. */

@@ -2,6 +2,7 @@ package io.edgebid.lab.cluster;
 
 import io.edgebid.core.model.Directory;
 import io.edgebid.core.model.NodeId;
+import io.edgebid.node.replication.GroupSize;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -9,7 +10,7 @@ import java.util.List;
 /** The JVMs of a host's nodes: one for the initial voters, and one that starts faster for the other machines. */
 record HostJvms(ClusterDirectory directory, Directory city, NodeJvm voterJvm, NodeJvm workerJvm) {
     boolean isVoter(NodeId node) {
-        return city.getSite(node.site()).listInitialVoters().contains(node.index());
+        return GroupSize.listFirstVoters(city.getSite(node.site())).contains(node.index());
     }
 
     void writeOptionsFiles() throws IOException {

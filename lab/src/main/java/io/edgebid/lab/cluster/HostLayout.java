@@ -29,9 +29,9 @@ public record HostLayout(List<String> hosts, @Nullable String listenHost, int fi
 
     public HostLayout {
         hosts = List.copyOf(hosts);
-        if (hosts.size() < Site.VOTER_COUNT || Set.copyOf(hosts).size() != hosts.size()) {
+        if (hosts.size() < Site.MIN_VOTER_COUNT || Set.copyOf(hosts).size() != hosts.size()) {
             throw new IllegalArgumentException(
-                    "hosts must be at least " + Site.VOTER_COUNT + " distinct names, got " + hosts);
+                    "hosts must be at least " + Site.MIN_VOTER_COUNT + " distinct names, got " + hosts);
         }
         Stream.concat(hosts.stream(), Stream.ofNullable(listenHost))
                 .forEach(host -> NodeAddress.checkHost("a host", host));
@@ -76,7 +76,7 @@ public record HostLayout(List<String> hosts, @Nullable String listenHost, int fi
         for (Site site : directory.getSites()) {
             List<Integer> indexes = new ArrayList<>(site.listNodes());
             Collections.rotate(
-                    indexes.subList(0, Math.min(indexes.size(), Site.VOTER_COUNT)), siteIndex++ / hosts.size());
+                    indexes.subList(0, Math.min(indexes.size(), Site.MIN_VOTER_COUNT)), siteIndex++ / hosts.size());
             indexes.forEach(index -> ordered.add(new NodeId(site.id(), index)));
         }
         return ordered;

@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The content of {@code run.json}.
  *
- * <p>A quorum outage counts only if two processes of the site were down or cut off in the 5 s up to its start, or one
+ * <p>A quorum outage counts only if more processes than the site tolerates were down or cut off in the 5 s up to its start, or one
  * process and the quorum itself. It ends at most 5 s after the last repair of the site.
  *
  * <p>A redeclaration has the new capacity of a site, and when each node loaded it. Until 2 s after its last node did
@@ -63,7 +63,7 @@ public record RunMetadata(
     }
 
     /**
-     * A time during which faults left {@code site} without a majority of its voters.
+     * A time during which faults left {@code site} without a quorum of its voters.
      *
      * @param leaderEndUs until when a leader still ran and took decisions, which may commit after the outage
      */

@@ -68,7 +68,7 @@ public record City(@Nullable String name, List<CitySite> sites, List<CityLink> l
 
     /** Assigns machine {@code i} of each site to process {@code i mod processesPerSite}. */
     public Directory toDirectory(int processesPerSite) {
-        checkRange("processes per site", processesPerSite, Site.VOTER_COUNT, PROCESS_PER_MACHINE);
+        checkRange("processes per site", processesPerSite, Site.MIN_VOTER_COUNT, PROCESS_PER_MACHINE);
         return new Directory(
                 sites.stream().map(site -> site.toSite(processesPerSite)).toList());
     }

@@ -15,7 +15,7 @@ import io.edgebid.node.replication.SnapshotInterval;
 public record SimulationSettings(
         long seed, int processesPerSite, NegotiationPolicy policy, SnapshotInterval snapshotInterval) {
     public SimulationSettings {
-        ApiLimits.checkRange("processes per site", processesPerSite, Site.VOTER_COUNT, City.PROCESS_PER_MACHINE);
+        ApiLimits.checkRange("processes per site", processesPerSite, Site.MIN_VOTER_COUNT, City.PROCESS_PER_MACHINE);
     }
 
     public SimulationSettings(long seed, int processesPerSite, NegotiationPolicy policy) {

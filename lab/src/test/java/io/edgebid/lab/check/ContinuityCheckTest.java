@@ -54,7 +54,7 @@ class ContinuityCheckTest extends CheckerFixture {
         for (int machine = 0; machine < failedCount; machine++) {
             record.addCrash(ORIGIN, machine, 10_000, END_MS);
         }
-        assertBrokenRules(violated ? new Rule[] {Rule.STOPPED_WITHOUT_QUORUM} : new Rule[0]);
+        assertBrokenRules(violated ? new Rule[] {Rule.STOPPED_BY_TWO_FAILURES} : new Rule[0]);
     }
 
     /** The origin is cut off from 10 s to 25 s. */

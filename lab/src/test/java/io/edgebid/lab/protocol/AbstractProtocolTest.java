@@ -66,7 +66,17 @@ abstract class AbstractProtocolTest {
         return CitySite.of(id, null, 1000, List.of(new MachineGroup(3, 0, 0), new MachineGroup(1, slotCount, 16_384)));
     }
 
-    /** The same with a policy, in a district that is named after the site. */
+    /** Returns six voters without slots and, from index 3, {@code workers}. They do not vote, since they share a rack with machine 0. */
+    static List<MachineGroup> surroundWithVoters(MachineGroup workers) {
+        MachineGroup voters = new MachineGroup(3, 0, 0);
+        return List.of(
+                voters.copyAs(1, "workers", null),
+                voters.copyAs(2, null, null),
+                workers.copyAs(workers.count(), "workers", null),
+                voters);
+    }
+
+    /** As {@link #createSiteWithOneWorker} with a policy, in a district that is named after the site. */
     static CitySite createSiteWithPolicy(String id, int slotCount, SitePolicy policy) {
         return CitySite.of(id, id, 1000, createSiteWithOneWorker(id, slotCount).machines())
                 .withPolicy(policy);

@@ -24,11 +24,7 @@ abstract class AbstractRelocationTest extends AbstractCheckpointTest {
 
     /** Returns a site whose voters have no slots, and whose workers begin at {@link #WORKER} and cache no model. */
     static CitySite createSiteWithWorkers(String id, int workerCount) {
-        return CitySite.of(
-                        id,
-                        null,
-                        1000,
-                        List.of(new MachineGroup(WORKER, 0, 0), new MachineGroup(workerCount, 1, 16_384)))
+        return CitySite.of(id, null, 1000, surroundWithVoters(new MachineGroup(workerCount, 1, 16_384)))
                 .withPolicy(SitePolicy.NONE.withCacheFraction(0));
     }
 

@@ -64,7 +64,7 @@ class BlobStorageTest extends AbstractCheckpointTest {
 
     @Test
     void standbyThatReplacesAVoterCopiesTheBlobs() {
-        startCity(CityFixture.builder().addSite(ORIGIN, 5, 1));
+        startCity(CityFixture.builder().addSite(ORIGIN, 4, 1));
         city.submitPinnedTask(
                 ORIGIN, createTask(TASK), city.getLeader(ORIGIN).getId().index());
         city.advanceMillis(6000);

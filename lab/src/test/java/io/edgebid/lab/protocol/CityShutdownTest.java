@@ -12,13 +12,14 @@ import io.edgebid.lab.simulation.SimulatedNode;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** The end of a benchmark on several hosts, each of which has one node of every site. */
 class CityShutdownTest extends AbstractProtocolTest {
+    /** After the shortest interval the quorum ends before any task has moved. */
     @ParameterizedTest
-    @ValueSource(ints = {5, 50, 500, 5000})
-    void onlyALedgerThatWasCopiedBeforeTheShutdownLacksACommitment(int hostIntervalMillis) {
+    @CsvSource({"5, false", "50, true", "500, true", "5000, true"})
+    void onlyALedgerThatWasCopiedBeforeTheShutdownLacksACommitment(int hostIntervalMillis, boolean tasksMove) {
         List<String> sites = List.of(ORIGIN, HOST, SPARE);
         city = CityFixture.builder()
                 .addSite(ORIGIN, 6, 4)
@@ -49,6 +50,6 @@ class CityShutdownTest extends AbstractProtocolTest {
                         Map.of())))
                 .extracting(Violation::rule)
                 .filteredOn(Rule::isSafety)
-                .containsOnly(Rule.EXECUTION_WITHOUT_COMMITMENT);
+                .containsOnly(tasksMove ? new Rule[] {Rule.EXECUTION_WITHOUT_COMMITMENT} : new Rule[0]);
     }
 }

@@ -326,7 +326,7 @@ class EventTest extends AbstractProtocolTest {
 
     @Test
     void cursorOfAnEventThatAForcedRecoveryLostIsAGap() {
-        city = CityFixture.builder().addSite(ORIGIN, 5, 0).startCity();
+        city = CityFixture.builder().addSite(ORIGIN, 4, 0).startCity();
         SimulatedNode survivor =
                 city.getNode(ORIGIN, (city.getLeader(ORIGIN).getId().index() + 1) % 3);
         city.isolateNode(survivor);

@@ -9,6 +9,7 @@ import io.edgebid.core.proto.ClientRequest;
 import io.edgebid.lab.check.Execution;
 import io.edgebid.lab.recorder.ExecutionLine.Reason;
 import io.edgebid.lab.simulation.CityFixture;
+import io.edgebid.lab.simulation.CityFixture.FrameCapture;
 import io.edgebid.lab.simulation.SimulatedNode;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -23,13 +24,15 @@ class ForgottenExecutionTest extends AbstractRepairTest {
         city.getNode(ORIGIN, 4).getProcessModel().setStopNanos(Timing.fromMillis(9000));
         city.submitPinnedTask(ORIGIN, createTask("known"), 4);
         city.advanceMillis(3000);
-        SimulatedNode survivor = city.getNode(ORIGIN, 2);
-        city.isolateNode(survivor);
+        SimulatedNode survivor = city.getNode(ORIGIN, 3);
+        FrameCapture appends = city.interceptFrames(
+                sent -> sent.frame().hasReplication() && sent.receiver().index() >= 3);
         city.submitPinnedTask(ORIGIN, createTask(TASK), 4);
-        List.of(0, 1).forEach(index -> city.getNode(ORIGIN, index).cutPower());
+        List.of(0, 1, 2).forEach(index -> city.getNode(ORIGIN, index).cutPower());
         city.advanceMillis(100);
-        city.healCuts();
-        city.advanceMillis(5000);
+        appends.stopCapture();
+        // The recovery ends within the worker lease.
+        city.advanceMillis(400);
         assertThat(city.listRunningSites(TASK)).containsExactly(ORIGIN);
 
         survivor.forceRecovery(_ -> {});

@@ -327,7 +327,7 @@ class LongStopTest extends AbstractLongStopTest {
     }
 
     private static CitySite createSiteWithTwoWorkers() {
-        return CitySite.of(ORIGIN, null, 1000, List.of(new MachineGroup(3, 0, 0), new MachineGroup(2, 1, 16_384)));
+        return CitySite.of(ORIGIN, null, 1000, surroundWithVoters(new MachineGroup(2, 1, 16_384)));
     }
 
     private void startTaskBesideFreeMachine() {

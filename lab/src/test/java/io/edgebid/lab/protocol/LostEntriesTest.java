@@ -18,7 +18,7 @@ import org.junit.jupiter.api.Test;
 class LostEntriesTest {
     private static final String SITE = "origin";
 
-    /** The only voter that survives has not heard that the task moved to machine 4, where it is slow to stop. */
+    /** The voters that survive have not heard that the task moved to machine 4, where it is slow to stop. */
     @Test
     void recoveredSiteStartsNothingBesideAnExecutionThatItLost() {
         CityFixture city = CityFixture.builder()
@@ -28,21 +28,17 @@ class LostEntriesTest {
         city.getNode(SITE, 4).getProcessModel().setStopNanos(Timing.fromMillis(5000));
         city.submitPinnedTask(SITE, createTask("camera"), 3);
         city.advanceMillis(3000);
-        SimulatedNode survivor =
-                city.getNode(SITE, (city.getLeader(SITE).getId().index() + 1) % 3);
         FrameCapture appends = city.interceptFrames(
-                sent -> sent.frame().hasReplication() && sent.receiver().equals(survivor.getId()));
+                sent -> sent.frame().hasReplication() && sent.receiver().index() >= 3);
         city.sendDrainRequest(SITE, DrainRequest.newBuilder().setDraining(true).setMachine(3));
         city.advanceMillis(3500);
         assertThat(city.listExecutions("camera")).extracting(Execution::machine).containsExactly(3, 4);
-        city.listNodes(SITE).stream()
-                .limit(3)
-                .filter(voter -> !voter.equals(survivor))
-                .forEach(SimulatedNode::cutPower);
+        city.listNodes(SITE).subList(0, 3).forEach(SimulatedNode::cutPower);
         appends.stopCapture();
-        city.advanceMillis(10_000);
+        // The recovery ends within the worker lease.
+        city.advanceMillis(500);
 
-        survivor.forceRecovery(_ -> {});
+        city.getNode(SITE, 3).forceRecovery(_ -> {});
         city.advanceMillis(15_000);
 
         List<Execution> executions = city.listExecutions("camera");

@@ -52,7 +52,7 @@ class LostSourceTest extends AbstractUpdateTest {
 
     private void startUpdate(String site, SitePolicy policy, double preparationMillis) {
         CityFixture.Builder builder = CityFixture.builder();
-        List<MachineGroup> machines = List.of(new MachineGroup(3, 0, 0), new MachineGroup(2, 1, 16_384));
+        List<MachineGroup> machines = surroundWithVoters(new MachineGroup(2, 1, 16_384));
         List.of(ORIGIN, HOST)
                 .forEach(id ->
                         builder.addSite(CitySite.of(id, null, 1000, machines).withPolicy(policy)));

@@ -59,19 +59,18 @@ class OperatorRepairTest extends AbstractProtocolTest {
 
     @Test
     void recoveryFromOneVoterKeepsEveryTask() {
-        city = CityFixture.builder().addSite(ORIGIN, 5, 4).startCity();
+        city = CityFixture.builder().addSite(ORIGIN, 8, 4).startCity();
         placeTasks(ORIGIN, TASK, 12, ORIGIN);
-        city.getNode(ORIGIN, 0).cutPower();
-        city.getNode(ORIGIN, 1).cutPower();
+        city.listNodes(ORIGIN).subList(0, 5).forEach(SimulatedNode::cutPower);
         city.advanceMillis(20_000);
         assertError(sendRequest(ORIGIN, ClientRequest.newBuilder().setGetSite(true)), ERROR_CODE_UNAVAILABLE);
 
-        assertThat(forceRecovery(city.getNode(ORIGIN, 2))).matches(RecoveryResult::recovered);
+        assertThat(forceRecovery(city.getNode(ORIGIN, 5))).matches(RecoveryResult::recovered);
         city.advanceMillis(5000);
 
         createIds(TASK, 12).forEach(taskId -> assertRunningAt(taskId, ORIGIN));
         assertCommittedTaskCount(ORIGIN, 12);
-        assertThat(city.getSite(ORIGIN).getVotersList()).containsExactly(2, 3, 4);
+        assertThat(city.getSite(ORIGIN).getVotersList()).containsExactly(5, 6, 7);
     }
 
     @Test

@@ -4,10 +4,6 @@ import static io.edgebid.lab.simulation.CityFixture.createTask;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.edgebid.core.model.Directory;
-import io.edgebid.core.model.Machine;
-import io.edgebid.core.model.Site;
-import io.edgebid.lab.scenario.WorkloadEvent.DiskState;
-import io.edgebid.lab.simulation.CityFixture;
 import io.edgebid.lab.simulation.SimulatedNode;
 import java.io.IOException;
 import java.util.List;
@@ -18,42 +14,6 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a directory omits may have been deleted, or may be listed only in a newer one. */
 class OutdatedDirectoryTest extends AbstractRepairTest {
-    /** The added machine has a new index, or one that was unused. */
-    @ParameterizedTest
-    @ValueSource(booleans = {true, false})
-    void votersThatMissedAnAddedMachineDoNotTakeItForStopped(boolean appended) {
-        splitOffOutdatedVoters(appended, /* committeeHeard= */ true);
-
-        assertExecutionsInTurn(ORIGIN);
-    }
-
-    @Test
-    void votersThatAlsoMissedItsCommitteeDoNotTakeAReusedIndexForStopped() {
-        splitOffOutdatedVoters(/* appended= */ false, /* committeeHeard= */ false);
-
-        assertExecutionsInTurn(ORIGIN);
-    }
-
-    @Test
-    void removalEndsTheWaitUnderEitherSurvivor() {
-        city = CityFixture.builder().addSite(ORIGIN, 5, 4).startCity();
-        city.submitPinnedTask(ORIGIN, createTask(TASK), 3);
-        city.advanceMillis(5000);
-        List.of(2, 3, 4).forEach(index -> city.getNode(ORIGIN, index).cutPower());
-        city.advanceMillis(8000);
-        SimulatedNode leader = city.getLeader(ORIGIN);
-        SimulatedNode follower = city.getNode(ORIGIN, 1 - leader.getId().index());
-
-        follower.replaceDirectory(omitLastMachine(/* appended= */ false));
-        city.interceptFrames(sent -> sent.sender().equals(leader.getId())
-                && sent.frame().hasReplication()
-                && leader.getStatus().leader());
-        city.advanceMillis(8000);
-
-        assertThat(city.getLeader(ORIGIN)).isSameAs(follower);
-        assertExecutionsInTurn(ORIGIN, ORIGIN);
-    }
-
     @Test
     void restoredOriginEndsTheLeaseOfAHostThatItsDirectoryLacks() throws IOException {
         startCity(WITNESS);
@@ -158,39 +118,6 @@ class OutdatedDirectoryTest extends AbstractRepairTest {
         restoreSite(ORIGIN);
         replaceDirectory(List.of(omittedSites), ORIGIN);
         city.advanceMillis(20_000);
-    }
-
-    private void splitOffOutdatedVoters(boolean appended, boolean committeeHeard) {
-        city = CityFixture.builder().addSite(ORIGIN, 5, 4).startCity();
-        city.getNode(ORIGIN, 4).cutPower();
-        city.advanceMillis(8000);
-        List<SimulatedNode> followers = city.listNodes(ORIGIN).stream()
-                .filter(node -> node.getStatus().voter() && !node.getStatus().leader())
-                .toList();
-        followers.forEach(node -> node.replaceDirectory(omitLastMachine(appended)));
-        city.interceptFrames(sent -> !committeeHeard
-                && sent.frame().getCommittee().getCommittee().getMembersCount() == 5
-                && followers.contains(city.getNode(ORIGIN, sent.receiver().index())));
-        city.getNode(ORIGIN, 4).restart(DiskState.INTACT);
-        city.advanceMillis(8000);
-        city.submitPinnedTask(ORIGIN, createTask(TASK), 3);
-        city.advanceMillis(3000);
-
-        splitSite(followers);
-        city.advanceMillis(15_000);
-    }
-
-    @Test
-    @ExpectedToFail(
-            value = "Known issue: a machine that was already down cannot show that the failed ones have stopped",
-            withExceptions = AssertionError.class)
-    void anyThirdMachineRestartsTheTasksOfThreeFailedOnes() {
-        failThreeMachines();
-
-        city.getNode(ORIGIN, 5).restart(DiskState.INTACT);
-        city.advanceMillis(15_000);
-
-        assertExecutionsInTurn(ORIGIN, ORIGIN);
     }
 
     @Test
@@ -298,29 +225,6 @@ class OutdatedDirectoryTest extends AbstractRepairTest {
         city.advanceMillis(6000);
 
         assertExecutionsInTurn(HOST, ORIGIN);
-    }
-
-    private void failThreeMachines() {
-        city = CityFixture.builder().addSite(ORIGIN, 6, 4).startCity();
-        city.getNode(ORIGIN, 5).cutPower();
-        city.submitPinnedTask(ORIGIN, createTask(TASK), 3);
-        city.advanceMillis(8000);
-        List.of(2, 3, 4).forEach(index -> city.getNode(ORIGIN, index).cutPower());
-        city.advanceMillis(8000);
-        assertThat(city.listExecutions(TASK)).hasSize(1);
-    }
-
-    private void splitSite(List<SimulatedNode> side) {
-        List<Integer> indexes = side.stream().map(node -> node.getId().index()).toList();
-        city.interceptFrames(sent -> indexes.contains(sent.sender().index())
-                != indexes.contains(sent.receiver().index()));
-    }
-
-    private Directory omitLastMachine(boolean appended) {
-        Site site = city.getSimulation().getDirectory().getSite(ORIGIN);
-        List<Machine> machines = site.machines().subList(0, 4);
-        Site shorter = new Site(ORIGIN, site.district(), site.uplinkMbps(), machines);
-        return new Directory(List.of(appended ? shorter : shorter.padMachines(5)));
     }
 
     private void deleteSite(String deletedSite, String... informedSites) {

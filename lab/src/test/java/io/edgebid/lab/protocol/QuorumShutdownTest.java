@@ -19,7 +19,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A shutdown that ends a site's quorum leaves no task on a machine whose lease ends with that quorum. */
 class QuorumShutdownTest extends AbstractCheckpointTest {
@@ -51,7 +50,7 @@ class QuorumShutdownTest extends AbstractCheckpointTest {
         assertTaskContinuesAfterRestart();
     }
 
-    /** The other machines of a site of five keep their fallback leases. */
+    /** A site of five keeps its quorum. */
     @ParameterizedTest
     @CsvSource({"3, 0, 0", "3, 1, 1", "4, 0, 0", "5, 0, 1", "5, 1, 2"})
     void taskMovesToAMachineThatKeepsALease(int nodeCount, int firstVoterIndex, int lastVoterIndex) {
@@ -65,13 +64,13 @@ class QuorumShutdownTest extends AbstractCheckpointTest {
         assertNoStateLost(TASK);
     }
 
-    /** Fallback leases cover no guest. */
     @ParameterizedTest
     @CsvSource({"0, 1", "1, 0", "1, 2"})
-    void guestKeepsItsFinalStateWhenTwoVotersOfFiveNodesShutDown(int voterIndex, int otherVoterIndex) {
+    void guestKeepsItsFinalStateWhenThreeVotersOfFiveShutDown(int voterIndex, int otherVoterIndex) {
         stateSize = 100;
         startGuestOnVoter(5, voterIndex, 4);
 
+        voters.getLast().shutDown();
         voters.get(otherVoterIndex).shutDown();
         shutDown(voters.get(voterIndex));
 
@@ -112,7 +111,7 @@ class QuorumShutdownTest extends AbstractCheckpointTest {
         stateSize = stateBytes;
         startGuestOnVoter(nodeCount, voterIndex, 4);
 
-        voters.getLast().shutDown();
+        voters.subList(2, (nodeCount + 3) / 2).forEach(SimulatedNode::shutDown);
         shutDown(voters.get(1 - voterIndex));
         city.advanceMillis(2000);
 
@@ -124,7 +123,7 @@ class QuorumShutdownTest extends AbstractCheckpointTest {
     @Test
     void guestWithoutRoomElsewhereWaitsForTheQuorum() {
         stateSize = 100;
-        startGuestOnVoter(5, 0, 1);
+        startGuestOnVoter(4, 0, 1);
         assertPlaced(city.submitTask(ORIGIN, createTask("first")), ORIGIN);
         assertPlaced(city.submitTask(ORIGIN, createTask("second")), ORIGIN);
         assertPlaced(city.submitTask(ORIGIN, createTask("third")), ORIGIN);
@@ -153,17 +152,18 @@ class QuorumShutdownTest extends AbstractCheckpointTest {
         assertThat(city.listRunningSites(TASK)).containsExactly(ORIGIN);
     }
 
-    /** A committee's lease survives the loss of two members, so a third must have left it by then. */
+    /** Five or six voters survive two shutdowns, so the third ends the quorum. */
     @ParameterizedTest
-    @CsvSource({"6, 0, 1, 0", "6, 2, 1, 0", "6, 0, 1, 250", "7, 0, 2, 0", "7, 2, 2, 250", "8, 0, 1, 0", "8, 0, 3, 250"})
-    void taskIsNotKilledWhenStandbysShutDownWithTwoVoters(
-            int nodeCount, int voterIndex, int standbyCount, int delayMillis) {
+    @CsvSource({"5, 0, 0", "5, 2, 250", "6, 0, 0", "6, 2, 0", "6, 0, 250", "7, 2, 250", "8, 0, 0", "8, 0, 250"})
+    void taskIsNotKilledWhenThreeVotersShutDown(int nodeCount, int voterIndex, int delayMillis) {
         startTaskOnVoter(nodeCount, voterIndex);
-        List<SimulatedNode> standbys = listStandbys().subList(0, standbyCount);
+        List<SimulatedNode> others = voters.stream()
+                .filter(node -> !node.equals(voters.get(voterIndex)))
+                .toList();
 
-        voters.stream().filter(node -> !node.equals(voters.get(voterIndex))).forEach(SimulatedNode::shutDown);
+        others.subList(0, 2).forEach(SimulatedNode::shutDown);
         city.advanceMillis(delayMillis);
-        standbys.forEach(SimulatedNode::shutDown);
+        others.get(2).shutDown();
 
         assertTaskContinuesAfterRestart();
     }
@@ -214,10 +214,9 @@ class QuorumShutdownTest extends AbstractCheckpointTest {
     }
 
     @Test
-    void taskIsNotKilledWhenTooFewMembersOfTheCommitteeRemain() {
+    void taskIsNotKilledWhenAVoterShutsDownBesideTwoDeadOnes() {
         startTaskOnVoter(8, 0);
-        voters.get(2).kill();
-        listStandbys().subList(0, 2).forEach(SimulatedNode::kill);
+        voters.subList(2, 4).forEach(SimulatedNode::kill);
         city.advanceMillis(500);
 
         shutDown(voters.get(1));
@@ -250,32 +249,6 @@ class QuorumShutdownTest extends AbstractCheckpointTest {
         city.advanceMillis(5000);
 
         assertThat(city.listExecutions(TASK)).extracting(Execution::stopReason).doesNotContain(Reason.LEASE_EXPIRED);
-    }
-
-    @Test
-    @ExpectedToFail(
-            value = "Known issue: the voters do not wait for the restart of a task that was stopped needlessly",
-            withExceptions = AssertionError.class)
-    void taskRunsOnAFallbackLeaseAfterABriefSilenceOfAStandby() {
-        stopNanos = Timing.fromMillis(4000);
-        startTaskOnVoter(5, 0);
-        SimulatedNode standby = listStandbys().getFirst();
-        FrameCapture reports = city.interceptFrames(
-                sent -> sent.sender().equals(standby.getId()) && sent.frame().hasWorkerReport());
-        city.advanceMillis(650);
-
-        voters.subList(1, 3).forEach(SimulatedNode::shutDown);
-        city.advanceMillis(1350);
-        reports.stopCapture();
-        city.advanceMillis(10_000);
-
-        assertThat(city.listRunningSites(TASK)).containsExactly(ORIGIN);
-    }
-
-    private List<SimulatedNode> listStandbys() {
-        return city.listNodes(ORIGIN).stream()
-                .filter(node -> !voters.contains(node))
-                .toList();
     }
 
     private void startGuestOnVoter(int nodeCount, int voterIndex, int originSlotsPerMachine) {

@@ -154,7 +154,7 @@ class ReconciliationTest extends AbstractRepairTest {
 
     /** The mark may be on the newest log, although the other machines never stopped. */
     @Test
-    void restoreWaitsForExecutionsUnderFallbackLeases() throws IOException {
+    void restoreBesideRunningMachinesRepeatsNoExecution() throws IOException {
         city = CityFixture.builder().addSite(ORIGIN, 5, 4).startCity();
         city.getNode(ORIGIN, 4).getProcessModel().setStopNanos(Timing.fromMillis(2000));
         city.submitPinnedTask(ORIGIN, createTask(TASK), 4);

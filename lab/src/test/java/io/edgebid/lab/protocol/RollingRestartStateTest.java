@@ -12,9 +12,9 @@ import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** A restarted node is ready once the site has three other voters, although a new one may still lack the large states. */
+/** A restarted node is ready once the site has six other voters, although a new one may still lack the large states. */
 class RollingRestartStateTest extends AbstractCheckpointTest {
-    private static final int NODE_COUNT = 7;
+    private static final int NODE_COUNT = 13;
 
     @ParameterizedTest
     @ValueSource(ints = {0, 30_000, 90_000})

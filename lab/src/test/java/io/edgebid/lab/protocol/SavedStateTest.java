@@ -42,28 +42,6 @@ class SavedStateTest extends AbstractCheckpointTest {
 
     @ParameterizedTest
     @ValueSource(ints = {100, 100_000})
-    void slowStopOnAFallbackLeaseKeepsTheFinalState(int size) {
-        SimulatedNode worker = startTaskWithoutQuorum(size, /* stopMillis= */ 5000);
-
-        shutDown(worker);
-        awaitNextExecution(this::restartDeadNodes, 20_000);
-
-        assertThat(states.listExecutions(TASK).getFirst().wasStopped()).isTrue();
-        assertNoStateLost(TASK);
-    }
-
-    @ParameterizedTest
-    @ValueSource(ints = {100, 100_000})
-    void powerCutOnAFallbackLeaseLosesAtMostTenSeconds(int size) {
-        startTaskWithoutQuorum(size, /* stopMillis= */ 0).cutPower();
-
-        awaitNextExecution(this::restartDeadNodes, 20_000);
-
-        assertAtMostTenSecondsLost(TASK);
-    }
-
-    @ParameterizedTest
-    @ValueSource(ints = {100, 100_000})
     void pendingTaskContinuesFromTheStateOfANodeThatReturnsLate(int size) {
         stateSize = size;
         startCity(CityFixture.builder().addSite(ORIGIN, 3, 0).addSite(createSiteWithOneWorker(HOST, 1)));
@@ -265,19 +243,6 @@ class SavedStateTest extends AbstractCheckpointTest {
         city.isolateNode(worker);
         awaitNextExecution(() -> shutDown(worker), 20_000);
         city.healCuts();
-        return worker;
-    }
-
-    private SimulatedNode startTaskWithoutQuorum(int size, double stopMillis) {
-        stateSize = size;
-        startCity(CityFixture.builder().addSite(ORIGIN, 5, 1));
-        SimulatedNode worker = city.getNode(ORIGIN, 4);
-        worker.getProcessModel().setStopNanos(Timing.fromMillis(stopMillis));
-        city.submitPinnedTask(ORIGIN, createTask(TASK), 4);
-        city.advanceMillis(6000);
-        city.listNodes(ORIGIN).subList(0, 2).forEach(SimulatedNode::kill);
-        city.advanceMillis(30_000);
-        assertThat(city.listRunningSites(TASK)).containsExactly(ORIGIN);
         return worker;
     }
 

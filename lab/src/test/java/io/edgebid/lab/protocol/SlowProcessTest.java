@@ -24,8 +24,7 @@ class SlowProcessTest extends AbstractProtocolTest {
     @BeforeEach
     void startTask() {
         city = CityFixture.builder()
-                .addSite(CitySite.of(
-                        ORIGIN, null, 1000, List.of(new MachineGroup(3, 0, 0), new MachineGroup(2, 1, 16_384))))
+                .addSite(CitySite.of(ORIGIN, null, 1000, surroundWithVoters(new MachineGroup(2, 1, 16_384))))
                 .addSites(HOST)
                 .startCity();
         city.getNode(ORIGIN, SOURCE).getProcessModel().setMaxStopNanos(Timing.fromMillis(500));

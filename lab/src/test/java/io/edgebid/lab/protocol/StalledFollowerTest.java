@@ -16,13 +16,12 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
 class StalledFollowerTest extends AbstractCheckpointTest {
-    /** In the larger site, a standby replaces it meanwhile. */
+    /** In the larger sites, a standby replaces it meanwhile. */
     @ParameterizedTest
-    @ValueSource(ints = {3, 5})
-    void followerWithAStalledDiskKeepsItsTasksAndAnswersInTime(int machineCount) {
+    @CsvSource({"3, 1", "4, 1", "7, 2"})
+    void followerWithAStalledDiskKeepsItsTasksAndAnswersInTime(int machineCount, int expectedTolerance) {
         city = CityFixture.builder().addSite(ORIGIN, machineCount, 16).startCity();
         SimulatedNode follower = findFollower();
         city.submitPinnedTask(ORIGIN, createTask(TASK), follower.getId().index());
@@ -42,7 +41,7 @@ class StalledFollowerTest extends AbstractCheckpointTest {
         }
 
         assertExecutionSites(TASK, ORIGIN);
-        assertThat(city.getSite(ORIGIN).getFailureTolerance()).isOne();
+        assertThat(city.getSite(ORIGIN).getFailureTolerance()).isEqualTo(expectedTolerance);
     }
 
     /** The two healthy voters prove that they have every committed entry, as they do beside a dead one. */

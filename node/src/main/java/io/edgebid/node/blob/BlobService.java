@@ -94,7 +94,7 @@ public final class BlobService implements BlobStore {
                 blobs,
                 buffers,
                 () -> (double) resolveRateMbps(owner.getSite())
-                        / owner.getSite().listInitialVoters().size());
+                        / owner.listVoters().size());
     }
 
     /** Reads the names of the stored blobs, which blocks. */

@@ -36,6 +36,7 @@ public final class SiteConversions {
                 toAmounts(site.getHeld()),
                 List.copyOf(site.getVotersList()),
                 site.getFailureTolerance(),
+                site.hasRackTolerance() ? site.getRackTolerance() : null,
                 site.getMachineCount(),
                 site.getAvailableMachineCount(),
                 site.getPendingTaskCount(),

@@ -80,6 +80,7 @@ final class SiteMetrics {
                 "failure_tolerance",
                 "Voters that can fail before the site loses its quorum.",
                 SiteView::getFailureTolerance);
+        addCount("rack_tolerance", "Racks that can fail before the site loses its quorum.", SiteView::getRackTolerance);
         addGauge(
                 "shedding",
                 "1 while the site sheds tasks, and so declines running tasks of other sites.",

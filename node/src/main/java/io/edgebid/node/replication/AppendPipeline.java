@@ -68,7 +68,9 @@ final class AppendPipeline {
         LeaderState leader = node.state().leaderState();
         if (leader != null) {
             for (RaftEndpoint endpoint : node.state().remoteMembers()) {
-                sendUnsentRequest(leader, endpoint);
+                if (endpoint instanceof Endpoint) {
+                    sendUnsentRequest(leader, endpoint);
+                }
             }
         }
     }

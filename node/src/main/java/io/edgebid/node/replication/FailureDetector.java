@@ -3,6 +3,7 @@ package io.edgebid.node.replication;
 import io.edgebid.core.model.Timing;
 import io.edgebid.node.platform.EventLoop;
 import io.edgebid.node.proto.RaftPacket;
+import io.microraft.RaftEndpoint;
 import io.microraft.RaftRole;
 import io.microraft.impl.RaftNodeImpl;
 import io.microraft.impl.state.RaftState;
@@ -16,6 +17,9 @@ import org.jspecify.annotations.Nullable;
 final class FailureDetector {
     /** A timer can run before the messages that arrived while this process was blocked. */
     private static final long READ_DELAY_NANOS = Timing.fromMillis(2);
+
+    /** Longer than an election within a site. Followers that notice a failure together start theirs this far apart. */
+    private static final long RANK_DELAY_NANOS = Timing.fromMillis(10);
 
     private final EventLoop loop;
     private final RaftScheduler scheduler;
@@ -108,8 +112,32 @@ final class FailureDetector {
         monitoredLeader = null;
         if (state.role() == RaftRole.FOLLOWER) {
             scheduler.expireLeaderTimeout();
+            int rank = computeRank();
             node.leader(null);
-            node.runPreVote();
+            if (rank == 0) {
+                node.runPreVote();
+                return;
+            }
+            int term = state.term();
+            scheduler.scheduleNanos(rank * RANK_DELAY_NANOS, () -> {
+                if (state.term() == term && state.role() == RaftRole.FOLLOWER && state.preCandidateState() == null) {
+                    node.runPreVote();
+                }
+            });
         }
+    }
+
+    /** Of two followers, the better one contests the other's pre-vote. Of five, one can win its pre-vote without that one. */
+    private int computeRank() {
+        int rank = 0;
+        for (RaftEndpoint voter : state.remoteVotingMembers()) {
+            if (state.leaderElectionQuorumSize() > 2
+                    && voter instanceof Endpoint other
+                    && !other.equals(state.leader())
+                    && other.node() < ((Endpoint) state.localEndpoint()).node()) {
+                rank++;
+            }
+        }
+        return rank;
     }
 }

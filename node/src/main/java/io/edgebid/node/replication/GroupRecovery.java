@@ -1,8 +1,6 @@
 package io.edgebid.node.replication;
 
 import io.edgebid.core.model.GroupEpochs;
-import io.edgebid.core.model.Site;
-import io.edgebid.node.proto.CommitPoint;
 import io.edgebid.node.proto.Fence;
 import io.edgebid.node.proto.GroupId;
 import io.edgebid.node.proto.LogPosition;
@@ -10,18 +8,16 @@ import io.edgebid.node.proto.LogSource;
 import io.edgebid.node.proto.Member;
 import io.edgebid.node.proto.Membership;
 import io.edgebid.node.proto.PeerStatus;
-import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.SequencedSet;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Starts a group at a site that has no quorum, which includes its first boot. The node with the newest log has every
- * node that could hold a committed entry accept a fence, then founds the new group from that log. The safety argument
- * is in docs/replication.md.
+ * Starts a group at a site that has no quorum, which includes its first boot. The node with the newest log has a
+ * {@link RecoveryQuorum} accept a fence, then founds the new group from that log. A leader changes its group's size in the
+ * same way.
  */
 final class GroupRecovery {
     private static final Logger LOGGER = LoggerFactory.getLogger(GroupRecovery.class);
@@ -40,8 +36,9 @@ final class GroupRecovery {
     private long stallStartNanos;
     private long lastWarningNanos;
     private long forcedUntilNanos = Long.MIN_VALUE;
-    /** The incarnation with which this node proposed its fence. The attempt ends with that incarnation. */
-    private @Nullable Endpoint proposer;
+    private @Nullable FenceAttempt attempt;
+    /** Until then, this node follows the leader that is resizing its group, or is that leader. */
+    private long resizeEndNanos = Long.MIN_VALUE;
 
     GroupRecovery(LocalNode local, StatusTable peers) {
         this.local = local;
@@ -50,19 +47,17 @@ final class GroupRecovery {
 
     /** Probes the site while this node has no leader and may be needed. Other standbys stay silent. */
     void searchForGroup() {
-        boolean wasSearching = searching;
-        searching = !local.hasLeader()
+        boolean needed = !local.hasLeader()
                 && (local.getMember() != null
                         || local.getVoters().contains(local.getId().index())
-                        || (local.getStore().getPosition().hasGroup() && !isLogOutdated())
+                        || (local.getStore().getPosition().hasGroup() && !local.isLogOutdated())
                         || isForced());
-        if (!searching) {
+        if (!needed) {
+            searching = false;
             return;
         }
-        if (!wasSearching) {
-            searchStartNanos = local.getLoop().nanoTime();
-            stallStartNanos = searchStartNanos;
-            lastWarningNanos = searchStartNanos;
+        if (!searching) {
+            startSearch();
         }
         advanceRecovery();
         sendRequests();
@@ -85,15 +80,50 @@ final class GroupRecovery {
     }
 
     void handleFence(Fence fence) {
-        if (!local.hasLeader()
+        RaftMember member = local.getMember();
+        boolean resizing = member != null
+                && member.getMembership().hasResize()
+                && GroupSize.decode(fence.getGroup()) != member.getSize();
+        if ((resizing || !local.hasLeader())
                 && fence.getGroup().getEpoch() > local.getFence().getGroup().getEpoch()
                 && !LogOrder.isNewer(local.getStore().getPosition(), fence.getPosition())) {
             local.acceptFence(fence);
+            if (resizing) {
+                resizeEndNanos = local.getLoop().nanoTime() + DISCOVERY_NANOS;
+            }
         }
     }
 
+    void handleStatus(Endpoint sender, PeerStatus status) {
+        if (attempt != null) {
+            attempt.recordStatus(sender, status);
+        }
+        advanceRecovery();
+    }
+
+    /** Ends this leader's group for one of the planned size, if the nodes that this needs are present. */
+    void startResize(RaftMember leader) {
+        RecoveryQuorum quorum = new RecoveryQuorum(local, peers);
+        if (quorum.chooseSize() == leader.getSize() || quorum.mayLoseEntries()) {
+            return;
+        }
+        // The followers accept only the fence of a log that is as new as theirs.
+        leader.getWriter().submitAllEntries();
+        local.leaveGroup();
+        startSearch();
+        resizeEndNanos = searchStartNanos + DISCOVERY_NANOS;
+        proposeFence(quorum);
+    }
+
+    private void startSearch() {
+        searching = true;
+        searchStartNanos = local.getLoop().nanoTime();
+        stallStartNanos = searchStartNanos;
+        lastWarningNanos = searchStartNanos;
+    }
+
     /** Takes the next step that the peers' statuses allow. */
-    void advanceRecovery() {
+    private void advanceRecovery() {
         if (!searching) {
             return;
         }
@@ -103,87 +133,29 @@ final class GroupRecovery {
             stallStartNanos = nowNanos;
             return;
         }
-        SiteDisks disks = new SiteDisks(local, peers);
-        SequencedSet<Integer> nodes = listRequiredNodes(disks);
-        List<Integer> missingNodes =
-                nodes.stream().filter(node -> !isPresent(node)).toList();
-        nodes.removeAll(missingNodes);
-        if (!isFounder() || isBlocked(missingNodes, disks, nowNanos)) {
+        RecoveryQuorum quorum = new RecoveryQuorum(local, peers);
+        boolean founder = nowNanos < resizeEndNanos ? isProposing() : isFounder();
+        if (!founder || isBlocked(quorum, nowNanos)) {
             // A node is silent while it syncs the fence, and another fence would only silence it again.
-            if (!isFounder() || missingNodes.isEmpty()) {
-                proposer = null;
+            if (!founder || quorum.listMissingNodes().isEmpty()) {
+                attempt = null;
             }
             stallStartNanos = nowNanos;
             return;
         }
-        boolean entriesLost = disks.mayLackEntries() || findObstacle(missingNodes, disks) != null;
-        if (!local.getFence().getNodesList().containsAll(nodes)
+        GroupId group = local.getFence().getGroup();
+        if (!local.getFence().getNodesList().containsAll(quorum.getPresentNodes())
                 || peers.hasStatus(this::hasCompetingFence)
-                || (entriesLost && !isNewHistory(local.getFence().getGroup()))) {
-            proposer = null;
+                || GroupSize.decode(group) != quorum.chooseSize()
+                || (quorum.mayLoseEntries() && !isNewHistory(group))) {
+            attempt = null;
         }
-        if (isProposing() && nodes.stream().allMatch(this::hasAcceptedFence)) {
-            foundGroup(nodes);
+        if (attempt != null && attempt.isCurrent() && attempt.advanceAttempt(quorum)) {
+            foundGroup(quorum.createMembership(attempt::getMember));
         } else if (nowNanos - stallStartNanos > STALL_TIMEOUT_NANOS
                 || (!isProposing() && isDiscoveryComplete(nowNanos) && !hasLiveQuorum())) {
-            proposeFence(nodes, entriesLost, disks.hasNewestLog(LogSource.LOG_SOURCE_RESTORED));
+            proposeFence(quorum);
         }
-    }
-
-    /** Returns this node, then each node that may hold a committed entry which this node's log lacks, voters first. */
-    private SequencedSet<Integer> listRequiredNodes(SiteDisks disks) {
-        SequencedSet<Integer> nodes = new LinkedHashSet<>(List.of(local.getId().index()));
-        List<Membership> memberships = local.getStore().getLatestMemberships();
-        memberships.forEach(membership -> membership.getVotersList().forEach(voter -> nodes.add(voter.getNode())));
-        if (memberships.isEmpty()) {
-            nodes.addAll(local.getVoters());
-        } else if (memberships.getFirst().getVotersCount() < Site.VOTER_COUNT) {
-            // The learner's promotion can commit on the learner and only one of these voters.
-            memberships.getFirst().getLearnersList().forEach(learner -> nodes.add(learner.getNode()));
-        }
-        if (!memberships.isEmpty()) {
-            Membership latest = memberships.getFirst();
-            boolean quorumProven = hasFixedQuorum(memberships) && disks.hasProvenQuorum(latest);
-            nodes.removeIf(
-                    node -> !isPresent(node) && (quorumProven || (isCommitted(latest) && !hasMember(latest, node))));
-        }
-        streamFences().filter(this::mayHaveNewerGroup).forEach(fence -> nodes.addAll(fence.getNodesList()));
-        return nodes;
-    }
-
-    /** Returns whether any later entry, also a change of members, can commit only on one of any two latest voters. */
-    private boolean hasFixedQuorum(List<Membership> memberships) {
-        Membership latest = memberships.getFirst();
-        return (latest.getLearnersCount() == 0 || latest.getVotersCount() == Site.VOTER_COUNT)
-                && memberships.stream()
-                        .anyMatch(each ->
-                                isCommitted(each) && each.getVotersList().equals(latest.getVotersList()));
-    }
-
-    /** The previous membership then no longer matters. */
-    private boolean isCommitted(Membership membership) {
-        CommitPoint commitPoint = local.getCommitPoint();
-        return commitPoint
-                        .getPosition()
-                        .getGroup()
-                        .equals(local.getStore().getPosition().getGroup())
-                && commitPoint.getMembership().equals(membership);
-    }
-
-    private static boolean hasMember(Membership membership, int node) {
-        return Stream.concat(membership.getVotersList().stream(), membership.getLearnersList().stream())
-                .anyMatch(member -> member.getNode() == node);
-    }
-
-    private Stream<Fence> streamFences() {
-        return Stream.concat(
-                Stream.of(local.getFence()),
-                peers.listPeers().stream().map(peer -> peer.status().getFence()));
-    }
-
-    private boolean mayHaveNewerGroup(Fence fence) {
-        return LogOrder.isNewer(fence.getGroup(), local.getStore().getPosition().getGroup())
-                && !LogOrder.isNewer(local.getCommitPoint().getPosition(), fence.getPosition());
     }
 
     /** Returns whether nobody has a leader and this node has the newest log. The lowest index that has not withdrawn wins a tie. */
@@ -192,17 +164,19 @@ final class GroupRecovery {
         return !local.hasLeader()
                 && !local.isWithdrawn()
                 && !local.isAbstaining()
+                && !peers.hasStatus(PeerStatus::getHasLeader)
                 && peers.listPeers().stream()
-                        .noneMatch(peer -> peer.status().getHasLeader()
-                                || LogOrder.isNewer(peer.status().getPosition(), position)
+                        .filter(peer -> !peer.status().getCannotFound() || !local.mayFoundGroup())
+                        .noneMatch(peer -> LogOrder.isNewer(peer.status().getPosition(), position)
                                 || (peer.status().getPosition().equals(position)
                                         && !peer.status().getWithdrawn()
-                                        && peer.endpoint().node()
-                                                < local.getId().index()));
+                                        && (peer.endpoint().node()
+                                                        < local.getId().index()
+                                                || peer.status().getCannotFound() == local.mayFoundGroup())));
     }
 
-    private boolean isBlocked(List<Integer> missingNodes, SiteDisks disks, long nowNanos) {
-        String obstacle = isForced() ? null : findObstacle(missingNodes, disks);
+    private boolean isBlocked(RecoveryQuorum quorum, long nowNanos) {
+        String obstacle = isForced() ? null : quorum.findObstacle();
         if (obstacle != null && nowNanos - lastWarningNanos > WARNING_PERIOD_NANOS) {
             lastWarningNanos = nowNanos;
             LOGGER.warn(
@@ -213,35 +187,10 @@ final class GroupRecovery {
         return obstacle != null;
     }
 
-    /** Returns why this node's log may lack a committed entry, unless an operator has accepted that by restoring it. */
-    private @Nullable String findObstacle(List<Integer> missingNodes, SiteDisks disks) {
-        return (!missingNodes.isEmpty() || isLogOutdated())
-                ? "waits for " + (missingNodes.isEmpty() ? "a node with the committed log" : "nodes " + missingNodes)
-                : findDiskObstacle(disks);
-    }
-
-    private @Nullable String findDiskObstacle(SiteDisks disks) {
-        if (!local.getStore().getPosition().hasGroup()
-                && !disks.listAbsentNodes().isEmpty()) {
-            // Any of them may have been a voter since the first three lost their disks.
-            return "no log, and waits for nodes %s, which may have one".formatted(disks.listAbsentNodes());
-        }
-        if (disks.mayLackEntries() && !disks.isNewestLogRestored()) {
-            return "may lack committed entries, since the disks of nodes %s are empty or copied"
-                    .formatted(disks.listUntrustedVoters());
-        }
-        return null;
-    }
-
     private boolean isNewHistory(GroupId group) {
         return GroupEpochs.getHistoryId(group.getEpoch())
                 > GroupEpochs.getHistoryId(
                         local.getStore().getPosition().getGroup().getEpoch());
-    }
-
-    private boolean isLogOutdated() {
-        return LogOrder.isNewer(
-                local.getCommitPoint().getPosition(), local.getStore().getPosition());
     }
 
     private boolean isDiscoveryComplete(long nowNanos) {
@@ -255,34 +204,38 @@ final class GroupRecovery {
         List<Member> voters =
                 memberships.isEmpty() ? List.of() : memberships.getFirst().getVotersList();
         long liveCount = voters.stream()
-                .filter(voter -> getMember(voter.getNode()).equals(voter))
+                .filter(voter -> voter.getIncarnation() != 0
+                        && getMember(voter.getNode()).equals(voter))
                 .count();
-        return liveCount > voters.size() / 2;
+        GroupSize size = GroupSize.decode(local.getStore().getPosition().getGroup());
+        return liveCount >= size.getCommitQuorum(voters.size());
     }
 
-    private void proposeFence(SequencedSet<Integer> nodes, boolean entriesLost, boolean restored) {
+    private void proposeFence(RecoveryQuorum quorum) {
         LogPosition position = local.getStore().getPosition();
         long highestEpoch = Stream.concat(
-                        streamFences().map(Fence::getGroup),
+                        RecoveryQuorum.streamFences(local, peers).map(Fence::getGroup),
                         Stream.of(
                                 position.getGroup(),
                                 local.getCommitPoint().getPosition().getGroup()))
                 .mapToLong(GroupId::getEpoch)
                 .reduce(0, Math::max);
-        if (entriesLost) {
-            highestEpoch = GroupEpochs.startHistory(highestEpoch, local.getUnixMillis(), restored);
+        if (quorum.mayLoseEntries()) {
+            highestEpoch = GroupEpochs.startHistory(
+                    highestEpoch, local.getUnixMillis(), quorum.getDisks().hasNewestLog(LogSource.LOG_SOURCE_RESTORED));
         }
         local.acceptFence(Fence.newBuilder()
                 .setGroup(GroupId.newBuilder()
                         .setEpoch(highestEpoch + 1)
-                        .setNonce(local.getRandom().nextLong()))
+                        .setNonce(local.getRandom().nextLong())
+                        .setVoterCount(quorum.chooseSize().encode()))
                 .setPosition(position)
-                .addAllNodes(nodes)
+                .addAllNodes(quorum.getPresentNodes())
                 .build());
-        proposer = local.getEndpoint();
+        attempt = new FenceAttempt(local, peers);
         stallStartNanos = local.getLoop().nanoTime();
-        if (nodes.size() == 1) {
-            foundGroup(nodes);
+        if (quorum.getPresentNodes().size() == 1) {
+            foundGroup(quorum.createMembership(this::getMember));
         } else {
             sendRequests();
         }
@@ -296,21 +249,19 @@ final class GroupRecovery {
         }
     }
 
-    private void foundGroup(SequencedSet<Integer> nodes) {
-        List<Integer> voters = nodes.stream().limit(Site.VOTER_COUNT).toList();
-
+    private void foundGroup(Membership membership) {
         LOGGER.info(
                 "{} starts group {} with voters {}",
                 local.getId(),
                 local.getFence().getGroup().getEpoch(),
-                voters);
+                RecoveryQuorum.listNodes(membership.getVotersList()));
         if (isNewHistory(local.getFence().getGroup())) {
             LOGGER.warn(
                     "{} continues from a log that may lack committed entries: the site serves nothing until the executions"
                             + " that it has forgotten have stopped, and raises its fencing tokens",
                     local.getId());
         }
-        local.foundGroup(voters.stream().map(this::getMember).toList());
+        local.foundGroup(membership);
         searching = false;
     }
 
@@ -320,24 +271,12 @@ final class GroupRecovery {
                 && !status.getFence().equals(local.getFence());
     }
 
-    private boolean hasAcceptedFence(int node) {
-        return node == local.getId().index()
-                || peers.findPeer(node)
-                        .filter(peer -> peer.status().getFence().equals(local.getFence())
-                                && !peer.status().hasGroup())
-                        .isPresent();
-    }
-
-    private boolean isPresent(int node) {
-        return node == local.getId().index() || peers.findPeer(node).isPresent();
-    }
-
     private Member getMember(int node) {
         return (node == local.getId().index() ? local.getEndpoint() : peers.getEndpoint(node)).encode();
     }
 
     private boolean isProposing() {
-        return local.getEndpoint().equals(proposer) && local.getMember() == null;
+        return attempt != null && attempt.isCurrent();
     }
 
     private boolean isForced() {

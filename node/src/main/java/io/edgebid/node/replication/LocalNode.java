@@ -32,13 +32,16 @@ final class LocalNode {
     private final Platform platform;
     private final Replica replica;
     private final SnapshotInterval snapshotInterval;
+    private final GroupSize maxSize;
 
     private final GuardedLoop loop;
     private final LogStore store;
     private final SnapshotReceiver snapshotReceiver = new SnapshotReceiver(this);
+    private Site site;
     private Endpoint endpoint;
     private @Nullable RaftMember member;
     private Fence fence = Fence.getDefaultInstance();
+    private long firstFenceEpoch;
     private CommitPoint commitPoint = CommitPoint.getDefaultInstance();
     private LogSource source = LogSource.LOG_SOURCE_ORIGINAL;
     private LogPosition sourcePosition = LogPosition.getDefaultInstance();
@@ -48,16 +51,24 @@ final class LocalNode {
     private List<Integer> otherNodes;
     private long withdrawnUntilNanos = Long.MIN_VALUE;
 
-    LocalNode(NodeId id, Site site, Platform platform, Replica replica, SnapshotInterval snapshotInterval) {
+    LocalNode(
+            NodeId id,
+            Site site,
+            Platform platform,
+            Replica replica,
+            SnapshotInterval snapshotInterval,
+            GroupSize maxSize) {
         this.id = id;
         this.platform = platform;
         this.replica = replica;
         this.snapshotInterval = snapshotInterval;
+        this.maxSize = maxSize;
+        this.site = site;
         this.otherNodes = listOtherNodes(id, site);
         this.loop = new GuardedLoop(platform);
         this.store = new LogStore(platform.disk(), loop);
         this.endpoint = drawEndpoint(id, platform);
-        this.voters = site.listInitialVoters();
+        this.voters = maxSize.chooseVoters(site);
     }
 
     private static Endpoint drawEndpoint(NodeId id, Platform platform) {
@@ -68,10 +79,11 @@ final class LocalNode {
         return site.listNodes().stream().filter(node -> node != id.index()).toList();
     }
 
-    void replaceSite(Site site) {
+    void replaceSite(Site newSite) {
+        site = newSite;
         otherNodes = listOtherNodes(id, site);
         if (!commitPoint.hasPosition()) {
-            voters = site.listInitialVoters();
+            voters = maxSize.chooseVoters(site);
         }
     }
 
@@ -80,6 +92,7 @@ final class LocalNode {
         store.discardSnapshotFile();
         GroupFileRecord record = store.getGroupFile().loadRecord();
         fence = record.getFence();
+        firstFenceEpoch = record.getFirstFenceEpoch();
         if (record.getCommitPoint().hasPosition()) {
             setCommitPoint(record.getCommitPoint());
         }
@@ -99,22 +112,22 @@ final class LocalNode {
     }
 
     /** Starts the group of the accepted fence from the stored log. */
-    void foundGroup(List<Member> firstVoters) {
+    void foundGroup(Membership firstMembership) {
         Endpoint founder = endpoint;
         store.startLoading(log -> {
             // Another fence starts a new incarnation.
             if (endpoint.equals(founder) && member == null) {
-                startFounder(log.get(), firstVoters);
+                startFounder(log.get(), firstMembership);
             }
         });
     }
 
-    private void startFounder(LogStore.StoredLog log, List<Member> firstVoters) {
+    private void startFounder(LogStore.StoredLog log, Membership firstMembership) {
         boolean groupCommitted =
                 commitPoint.getPosition().getGroup().equals(store.getPosition().getGroup());
         runOrWithdraw(() -> {
-            SnapshotEntry snapshot =
-                    ReplicaStateMachine.createFirstSnapshot(replica, log, groupCommitted, firstVoters, loop.nanoTime());
+            SnapshotEntry snapshot = ReplicaStateMachine.createFirstSnapshot(
+                    replica, log, groupCommitted, firstMembership, GroupSize.decode(fence.getGroup()), loop.nanoTime());
             RaftMember founder = RaftMember.createFounder(this, fence.getGroup(), snapshot);
             member = founder;
             // In this order, a node that cannot install the snapshot does not make its log the newest.
@@ -145,10 +158,36 @@ final class LocalNode {
 
     /**
      * Returns whether this node takes no part in elections and recoveries, like a dead one. A leader that it elected could
-     * commit nothing, and would keep the other two voters from recovering without it.
+     * commit nothing, and would keep the other voters from recovering without it.
      */
     boolean isAbstaining() {
-        return voters.size() == Site.VOTER_COUNT && store.isDiskFailing();
+        return hasSpareVoter() && store.isDiskFailing();
+    }
+
+    /** Returns whether a quorum would remain without one of the committed voters. */
+    boolean hasSpareVoter() {
+        return voters.size() > getCommittedSize().getCommitQuorum();
+    }
+
+    GroupSize getCommittedSize() {
+        return GroupSize.decode(commitPoint.getPosition().getGroup());
+    }
+
+    /** Returns the size that the site's nodes allow. */
+    GroupSize getTargetSize() {
+        return maxSize.limitToSite(site);
+    }
+
+    boolean isLogOutdated() {
+        return LogOrder.isNewer(commitPoint.getPosition(), store.getPosition());
+    }
+
+    /** A group of five or six keeps its voters in a recovery, and its founder must be one. A restore starts a group of three. */
+    boolean mayFoundGroup() {
+        return GroupSize.decode(store.getPosition().getGroup()) == GroupSize.THREE
+                || getLogSource() == LogSource.LOG_SOURCE_RESTORED
+                || store.getLatestMemberships().getFirst().getVotersList().stream()
+                        .anyMatch(voter -> voter.getNode() == id.index());
     }
 
     boolean isWithdrawn() {
@@ -216,6 +255,9 @@ final class LocalNode {
 
     void acceptFence(Fence newFence) {
         leaveGroup();
+        if (!fence.hasGroup()) {
+            firstFenceEpoch = newFence.getGroup().getEpoch();
+        }
         fence = newFence;
         saveGroupRecord();
     }
@@ -256,6 +298,7 @@ final class LocalNode {
                 .setCommitPoint(commitPoint)
                 .setSource(getLogSource())
                 .setSourcePosition(sourcePosition)
+                .setFirstFenceEpoch(firstFenceEpoch)
                 .build();
     }
 
@@ -278,6 +321,8 @@ final class LocalNode {
                 .setDiskFailing(isAbstaining())
                 .setPosition(store.getPosition())
                 .setSource(getLogSource())
+                .setCannotFound(!mayFoundGroup())
+                .setFirstFenceEpoch(firstFenceEpoch)
                 .setFence(fence)
                 .setCommitPoint(commitPoint);
         if (stoppedVoter != null) {
@@ -314,6 +359,10 @@ final class LocalNode {
 
     boolean hasLeader() {
         return member != null && member.hasLeader();
+    }
+
+    Site getSite() {
+        return site;
     }
 
     NodeId getId() {

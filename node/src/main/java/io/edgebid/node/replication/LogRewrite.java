@@ -42,7 +42,7 @@ final class LogRewrite {
     static Stream<LogFileRecord> streamSnapshotRecords(GroupId group, SnapshotEntry snapshot) {
         LogFileRecord header = LogFileRecord.newBuilder()
                 .setSnapshotPosition(LogOrder.createPosition(group, snapshot))
-                .setSnapshotMembership(EntryCodec.encodeMembership(snapshot.getGroupMembersView()))
+                .setSnapshotMembership(MembershipCodec.encodeMembership(snapshot.getGroupMembersView()))
                 .build();
         Stream<LogFileRecord> chunks = ((List<?>) snapshot.getOperation())
                 .stream()

@@ -1,5 +1,6 @@
 package io.edgebid.node.replication;
 
+import io.edgebid.core.model.Formats;
 import io.edgebid.core.model.Site;
 import io.edgebid.node.proto.GroupId;
 import io.edgebid.node.proto.LogPosition;
@@ -10,6 +11,7 @@ import io.edgebid.node.proto.PeerStatus;
 import io.edgebid.node.proto.RaftEntry;
 import io.edgebid.node.proto.RaftPacket;
 import io.edgebid.node.proto.ReplicationMessage;
+import io.edgebid.node.proto.Resize;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -25,8 +27,9 @@ final class MessageValidator {
 
     private MessageValidator() {}
 
-    /** Throws {@link IllegalArgumentException} if {@code message} is malformed, or needs a later release. */
+    /** Throws {@link IllegalArgumentException} if {@code message} is malformed, or of an incompatible release. */
     static void checkMessage(ReplicationMessage message) {
+        checkRange("max_ledger_format", message.getMaxLedgerFormat(), Formats.RELEASE_0_5, Integer.MAX_VALUE);
         switch (message.getBodyCase()) {
             case RAFT -> checkPacket(message.getRaft());
             case STATUS -> checkStatus(message.getStatus());
@@ -51,7 +54,7 @@ final class MessageValidator {
             case SNAPSHOT_REQUEST -> {
                 checkCounter("snapshot_age_nanos", packet.getSnapshotAgeNanos());
                 checkRange("chunk_count", packet.getChunkCount(), packet.getChunkIndex() + 1, MAX_CHUNK_COUNT);
-                checkMembership(packet.getMembership(), packet.getLogIndex());
+                checkMembership(packet.getMembership(), packet.getGroup(), packet.getLogIndex());
             }
             case UNRECOGNIZED -> throw new IllegalArgumentException("unknown packet type " + packet.getTypeValue());
             default -> {}
@@ -72,18 +75,18 @@ final class MessageValidator {
             switch (entry.getOperationCase()) {
                 case DATA -> {}
                 case NEW_TERM_GROUP_EPOCH -> checkCounter("new_term_group_epoch", entry.getNewTermGroupEpoch());
-                case MEMBERSHIP_CHANGE -> checkChange(entry.getMembershipChange(), index);
+                case MEMBERSHIP_CHANGE -> checkChange(entry.getMembershipChange(), request.getGroup(), index);
                 case OPERATION_NOT_SET -> throw new IllegalArgumentException("unknown operation at log index " + index);
             }
         }
     }
 
-    private static void checkChange(MembershipChange change, long index) {
+    private static void checkChange(MembershipChange change, GroupId group, long index) {
         if (change.getMode() == MembershipChange.Mode.UNRECOGNIZED) {
             throw new IllegalArgumentException("unknown membership change " + change.getModeValue());
         }
         checkNode(change.getMember().getNode());
-        checkMembership(change.getResult(), index);
+        checkMembership(change.getResult(), group, index);
     }
 
     private static void checkStatus(PeerStatus status) {
@@ -97,13 +100,21 @@ final class MessageValidator {
         if (status.getCommitPoint().hasPosition()) {
             LogPosition position = status.getCommitPoint().getPosition();
             checkPosition(position);
-            checkMembership(status.getCommitPoint().getMembership(), position.getIndex());
+            checkMembership(status.getCommitPoint().getMembership(), position.getGroup(), position.getIndex());
         }
     }
 
-    private static void checkMembership(Membership membership, long maxIndex) {
+    private static void checkMembership(Membership membership, GroupId group, long maxIndex) {
+        GroupSize size = GroupSize.decode(group);
         checkRange("membership log_index", membership.getLogIndex(), ReplicaStateMachine.FIRST_INDEX, maxIndex);
-        checkRange("voter count", membership.getVotersCount(), 1, Site.VOTER_COUNT);
+        checkRange(
+                "voter count",
+                membership.getVotersCount(),
+                size == GroupSize.THREE ? 1 : size.getCommitQuorum(),
+                size.getVoterCount());
+        if (membership.hasResize()) {
+            checkResize(membership.getResize());
+        }
         Set<Member> members = new HashSet<>();
         Stream.concat(membership.getVotersList().stream(), membership.getLearnersList().stream())
                 .forEach(member -> {
@@ -114,6 +125,16 @@ final class MessageValidator {
                 });
     }
 
+    private static void checkResize(Resize resize) {
+        GroupSize size = GroupSize.decode(resize.getVoterCount());
+        resize.getNodesList().forEach(MessageValidator::checkNode);
+        checkRange(
+                "count of distinct resize nodes",
+                Set.copyOf(resize.getNodesList()).size(),
+                Math.max(size.getVoterCount(), resize.getNodesCount()),
+                size == GroupSize.THREE ? GroupSize.FIVE.getVoterCount() - 1 : size.getVoterCount());
+    }
+
     private static void checkPosition(LogPosition position) {
         checkGroup(position.getGroup(), 0);
         checkRange("position term", position.getTerm(), 0, MAX_TERM);
@@ -122,6 +143,7 @@ final class MessageValidator {
 
     private static void checkGroup(GroupId group, long minEpoch) {
         checkRange("epoch", group.getEpoch(), minEpoch, MAX_COUNTER);
+        var _ = GroupSize.decode(group);
     }
 
     private static void checkNode(int node) {

@@ -6,6 +6,7 @@ import io.edgebid.node.proto.GroupId;
 import io.edgebid.node.proto.RaftEntry;
 import io.edgebid.node.proto.RaftPacket;
 import io.microraft.model.log.LogEntry;
+import io.microraft.model.log.RaftGroupMembersView;
 import io.microraft.model.log.SnapshotChunk;
 import io.microraft.model.message.AppendEntriesFailureResponse;
 import io.microraft.model.message.AppendEntriesRequest;
@@ -102,7 +103,7 @@ final class PacketCodec {
                 .setLogTerm(request.getSnapshotTerm())
                 .setLogIndex(request.getSnapshotIndex())
                 .setChunkCount(request.getTotalSnapshotChunkCount())
-                .setMembership(EntryCodec.encodeMembership(request.getGroupMembersView()))
+                .setMembership(MembershipCodec.encodeMembership(request.getGroupMembersView()))
                 .setQuerySequence(request.getQuerySequenceNumber())
                 .setFlowSequence(request.getFlowControlSequenceNumber());
     }
@@ -120,7 +121,7 @@ final class PacketCodec {
                         .setPreviousLogIndex(packet.getLogIndex())
                         .setCommitIndex(packet.getCommitIndex())
                         .setLogEntries(packet.getEntriesList().stream()
-                                .map(entry -> EntryCodec.decodeEntry(entry, nowNanos))
+                                .map(entry -> EntryCodec.decodeEntry(entry, GroupSize.decode(group), nowNanos))
                                 .toList())
                         .setQuerySequenceNumber(packet.getQuerySequence())
                         .setFlowControlSequenceNumber(packet.getFlowSequence())
@@ -198,11 +199,15 @@ final class PacketCodec {
         };
     }
 
+    static RaftGroupMembersView decodeMembership(RaftPacket packet) {
+        return MembershipCodec.decodeMembership(packet.getMembership(), GroupSize.decode(packet.getGroup()));
+    }
+
     static SnapshotChunk decodeChunk(RaftPacket packet, long nowNanos) {
         return EntryCodec.createChunk(
                 packet.getLogTerm(),
                 packet.getLogIndex(),
-                EntryCodec.decodeMembership(packet.getMembership()),
+                decodeMembership(packet),
                 packet.getChunkIndex(),
                 packet.getChunkCount(),
                 packet.getChunk(),
@@ -220,7 +225,7 @@ final class PacketCodec {
                 .setTotalSnapshotChunkCount(packet.getChunkCount())
                 .setSnapshotChunk(packet.hasChunk() ? decodeChunk(packet, nowNanos) : null)
                 .setSnapshottedMembers(List.of(sender))
-                .setGroupMembersView(EntryCodec.decodeMembership(packet.getMembership()))
+                .setGroupMembersView(decodeMembership(packet))
                 .setQuerySequenceNumber(packet.getQuerySequence())
                 .setFlowControlSequenceNumber(packet.getFlowSequence())
                 .build();

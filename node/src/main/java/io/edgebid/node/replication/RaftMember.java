@@ -6,14 +6,15 @@ import com.google.protobuf.ByteString;
 import io.edgebid.core.model.Timing;
 import io.edgebid.node.proto.GroupId;
 import io.edgebid.node.proto.Membership;
+import io.edgebid.node.proto.MembershipChange;
 import io.edgebid.node.proto.RaftPacket;
-import io.microraft.MembershipChangeMode;
 import io.microraft.QueryPolicy;
 import io.microraft.RaftNode;
 import io.microraft.RaftNodeStatus;
 import io.microraft.RaftRole;
 import io.microraft.impl.RaftNodeImpl;
 import io.microraft.impl.log.RaftLog;
+import io.microraft.impl.state.RaftGroupMembersState;
 import io.microraft.impl.state.RaftState;
 import io.microraft.impl.statemachine.NoOp;
 import io.microraft.model.log.BaseLogEntry;
@@ -27,6 +28,7 @@ import io.microraft.persistence.RaftStore;
 import io.microraft.persistence.RestoredRaftState;
 import io.microraft.report.RaftNodeReport;
 import java.time.ZoneOffset;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -105,8 +107,8 @@ final class RaftMember {
                         .setLocalEndpoint(self)
                         .setVoting(true)
                         .build(),
-                EntryCodec.decodeMembership(
-                        Membership.newBuilder().addVoters(self.encode()).build()),
+                MembershipCodec.decodeMembership(
+                        Membership.newBuilder().addVoters(self.encode()).build(), GroupSize.THREE),
                 MODELS.createRaftTermPersistentStateBuilder().setTerm(0).build(),
                 snapshot,
                 List.of());
@@ -182,11 +184,9 @@ final class RaftMember {
                 onConfirmed);
     }
 
-    void changeMembership(Endpoint endpoint, MembershipChangeMode mode, Runnable onCommitted) {
-        submitAsLeader(
-                () -> node.changeMembership(
-                        endpoint, mode, node.getCommittedMembers().getLogIndex()),
-                onCommitted);
+    /** {@code change} must start from {@link #getMembership}. It fails while an earlier one has not committed. */
+    void changeMembership(MembershipChange change, Runnable onCommitted) {
+        submitAsLeader(() -> node.replicate(MembershipCodec.decodeChange(change, getSize())), onCommitted);
     }
 
     /** Runs {@code request} within the current leadership. A failure ends it, so no later request is appended. */
@@ -288,7 +288,7 @@ final class RaftMember {
             }
             endLeadership();
             node.toFollower(getState().term());
-            if (getState().leaderElectionQuorumSize() > 1) {
+            if (getQuorum() > 1) {
                 node.toCandidate(/* sticky= */ false);
             } else {
                 node.toSingletonLeader();
@@ -296,29 +296,34 @@ final class RaftMember {
         });
     }
 
-    /** A voter with a slow disk still answers heartbeats, but cannot stand in for another. */
-    int getFailureTolerance(IntPredicate isDiskSlow) {
-        if (!isRaftLeader()) {
-            return 0;
+    /** Lists none unless this member leads. A voter with a slow disk still answers heartbeats, but cannot stand in for another. */
+    List<Integer> listHealthyVoters(IntPredicate isDiskSlow) {
+        List<Integer> nodes = new ArrayList<>();
+        if (isRaftLeader()) {
+            listResponsiveVoters().stream()
+                    .map(Endpoint::node)
+                    .filter(voter -> !isDiskSlow.test(voter))
+                    .forEach(nodes::add);
+            if (!local.getStore().isLatestSyncStalled()) {
+                nodes.add(local.getId().index());
+            }
         }
-        long followerCount = listResponsiveVoters().stream()
-                .filter(voter -> !isDiskSlow.test(voter.node()))
-                .count();
-        int ownCount = local.getStore().isLatestSyncStalled() ? 0 : 1;
-        return (int) Math.max(0, followerCount + ownCount - getState().leaderElectionQuorumSize());
+        return nodes;
+    }
+
+    int getQuorum() {
+        return getState().leaderElectionQuorumSize();
     }
 
     /** Gives up leadership without a quorum or with a slow disk. */
     void checkLeaderHealth() {
         long nowNanos = local.getLoop().nanoTime();
         // MicroRaft's own quorum check counts a learner's responses as a voter's.
-        if (isRaftLeader()
-                && hasLearner()
-                && listResponsiveVoters().size() + 1 < getState().leaderElectionQuorumSize()) {
+        if (isRaftLeader() && hasLearner() && listResponsiveVoters().size() + 1 < getQuorum()) {
             stepDown();
         } else if (isRaftLeader()
                 && local.isAbstaining()
-                && listResponsiveVoters().size() < getState().leaderElectionQuorumSize()) {
+                && listResponsiveVoters().size() < getQuorum()) {
             stepDown();
         } else if (leadershipTerm != 0 && local.getStore().isDiskSlow() && nowNanos >= nextTransferNanos) {
             nextTransferNanos = nowNanos + MIN_TRANSFER_INTERVAL_NANOS;
@@ -359,8 +364,20 @@ final class RaftMember {
 
     List<Endpoint> listOtherVoters() {
         return getState().remoteVotingMembers().stream()
+                .filter(Endpoint.class::isInstance)
                 .map(Endpoint.class::cast)
                 .toList();
+    }
+
+    /** Returns the latest membership in this member's log, which may not have committed. */
+    Membership getMembership() {
+        RaftGroupMembersState members = getState().effectiveGroupMembers();
+        return MembershipCodec.encodeMembership(
+                members.getLogIndex(), members.getMembers(), members.getVotingMembers());
+    }
+
+    GroupSize getSize() {
+        return GroupSize.decode(group);
     }
 
     /** For a leader only, as are {@link #getSilenceNanos} and {@link #getMatchIndex}. */

@@ -6,7 +6,6 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.edgebid.node.proto.CommitPoint;
 import io.edgebid.node.proto.FirstSnapshot;
-import io.edgebid.node.proto.Member;
 import io.edgebid.node.proto.Membership;
 import io.edgebid.node.proto.RaftEntry;
 import io.microraft.impl.state.RaftState;
@@ -44,7 +43,12 @@ final class ReplicaStateMachine implements StateMachine, InternalCommitAware {
      * @param groupCommitted whether the group of {@code log} is known to have committed an entry
      */
     static SnapshotEntry createFirstSnapshot(
-            Replica replica, LogStore.StoredLog log, boolean groupCommitted, List<Member> voters, long nowNanos) {
+            Replica replica,
+            LogStore.StoredLog log,
+            boolean groupCommitted,
+            Membership membership,
+            GroupSize size,
+            long nowNanos) {
         FirstSnapshot.Builder snapshot = log.snapshotIndex() == FIRST_INDEX
                 ? parseFirstSnapshot(log.snapshot()).toBuilder()
                 : FirstSnapshot.newBuilder().setState(log.snapshot());
@@ -55,10 +59,8 @@ final class ReplicaStateMachine implements StateMachine, InternalCommitAware {
             snapshot.setState(SnapshotPart.joinParts(replica.takeSnapshot())).clearRecoveredEntries();
         }
         snapshot.addAllRecoveredEntries(log.entries());
-        RaftGroupMembersView members = EntryCodec.decodeMembership(Membership.newBuilder()
-                .setLogIndex(FIRST_INDEX)
-                .addAllVoters(voters)
-                .build());
+        RaftGroupMembersView members = MembershipCodec.decodeMembership(
+                membership.toBuilder().setLogIndex(FIRST_INDEX).build(), size);
         List<ByteString> chunks = splitSnapshot(snapshot.build().toByteString());
         return EntryCodec.MODELS
                 .createSnapshotEntryBuilder()
@@ -131,7 +133,7 @@ final class ReplicaStateMachine implements StateMachine, InternalCommitAware {
     private void recordCommitPoint(BaseLogEntry entry, RaftGroupMembersView members) {
         CommitPoint commitPoint = CommitPoint.newBuilder()
                 .setPosition(LogOrder.createPosition(member.getGroup(), entry))
-                .setMembership(EntryCodec.encodeMembership(members))
+                .setMembership(MembershipCodec.encodeMembership(members))
                 .build();
         member.runIfOpen(() -> local.recordCommitPoint(commitPoint));
     }

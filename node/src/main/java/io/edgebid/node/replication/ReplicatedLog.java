@@ -49,7 +49,7 @@ public interface ReplicatedLog extends Quorum {
     /** Returns whether this node takes no part in replication, because it could not apply the log. */
     boolean isWithdrawn();
 
-    /** Returns whether this node is one of three voters, and its disk is too slow for a quorum with only one of the others. */
+    /** Returns whether this node is a voter that a quorum can do without, and its disk is too slow for one that needs it. */
     boolean isFailingVoter();
 
     /** Uses the nodes that {@code site} now has. */

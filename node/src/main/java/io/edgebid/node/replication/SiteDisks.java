@@ -1,5 +1,6 @@
 package io.edgebid.node.replication;
 
+import io.edgebid.node.proto.GroupId;
 import io.edgebid.node.proto.LogPosition;
 import io.edgebid.node.proto.LogSource;
 import io.edgebid.node.proto.Member;
@@ -13,17 +14,21 @@ import java.util.TreeMap;
 final class SiteDisks {
     private final LocalNode local;
     private final NavigableMap<Integer, PeerStatus> statusesByNode = new TreeMap<>();
+    private final List<Member> members;
     private final List<Integer> voters;
+    private final GroupId group;
+    private final GroupSize size;
 
     SiteDisks(LocalNode local, StatusTable peers) {
         this.local = local;
+        this.group = local.getStore().getPosition().getGroup();
+        this.size = GroupSize.decode(group);
         statusesByNode.put(local.getId().index(), local.describeStatus().build());
         peers.listPeers().forEach(peer -> statusesByNode.put(peer.endpoint().node(), peer.status()));
-        this.voters = local.getStore().getLatestMemberships().stream()
-                .limit(1)
-                .flatMap(membership -> membership.getVotersList().stream())
-                .map(Member::getNode)
-                .toList();
+        List<Membership> memberships = local.getStore().getLatestMemberships();
+        this.members =
+                memberships.isEmpty() ? List.of() : memberships.getFirst().getVotersList();
+        this.voters = RecoveryQuorum.listNodes(members);
     }
 
     /** Includes this node's. */
@@ -54,26 +59,31 @@ final class SiteDisks {
 
     /** Lists the voters whose disks may lack what they have acknowledged. */
     List<Integer> listUntrustedVoters() {
-        return voters.stream()
+        // One without an incarnation was absent when the group was founded, and has acknowledged nothing in it.
+        return members.stream()
+                .filter(member -> member.getIncarnation() != 0)
+                .map(Member::getNode)
                 .filter(voter -> statusesByNode.containsKey(voter) && isUntrusted(statusesByNode.get(voter)))
                 .sorted()
                 .toList();
     }
 
-    /** A group's first voters have its fence before they have its log. */
-    private static boolean isUntrusted(PeerStatus status) {
+    /**
+     * A group's first voters have its fence before they have its log. A later fence shows as much only in a group of three,
+     * where it needs all voters.
+     */
+    private boolean isUntrusted(PeerStatus status) {
+        boolean hasEarlyFence = status.getFence().hasGroup()
+                && (size == GroupSize.THREE || status.getFirstFenceEpoch() <= group.getEpoch());
         return status.getSource() != LogSource.LOG_SOURCE_ORIGINAL
-                || (!status.getPosition().hasGroup() && !status.getFence().hasGroup());
+                || (!status.getPosition().hasGroup() && !hasEarlyFence);
     }
 
-    /** Returns whether a whole quorum is untrusted, or an operator has said that the newest log is a backup. */
-    boolean mayLackEntries() {
-        return listUntrustedVoters().size() > voters.size() / 2 || hasNewestLog(LogSource.LOG_SOURCE_RESTORED);
-    }
-
-    /** Returns whether an operator has put the newest log in place, with or without the mark. */
+    /** Returns whether an operator has put the newest log in place. Without the mark, an absent voter may have the original. */
     boolean isNewestLogRestored() {
-        return hasNewestLog(LogSource.LOG_SOURCE_RESTORED) || hasNewestLog(LogSource.LOG_SOURCE_COPIED);
+        return hasNewestLog(LogSource.LOG_SOURCE_RESTORED)
+                || (hasNewestLog(LogSource.LOG_SOURCE_COPIED)
+                        && (size == GroupSize.THREE || statusesByNode.keySet().containsAll(voters)));
     }
 
     boolean hasNewestLog(LogSource source) {

@@ -48,8 +48,18 @@ public final class SiteLog implements ReplicatedLog {
     private long nextWarningNanos = Long.MIN_VALUE;
 
     public SiteLog(NodeId id, Site site, Platform platform, Replica replica, SnapshotInterval snapshotInterval) {
+        this(id, site, platform, replica, snapshotInterval, GroupSize.SIX);
+    }
+
+    SiteLog(
+            NodeId id,
+            Site site,
+            Platform platform,
+            Replica replica,
+            SnapshotInterval snapshotInterval,
+            GroupSize maxSize) {
         this.platformLoop = platform.loop();
-        this.local = new LocalNode(id, site, platform, replica, snapshotInterval);
+        this.local = new LocalNode(id, site, platform, replica, snapshotInterval, maxSize);
         this.loop = local.getLoop();
         this.peers = new StatusTable(loop);
         this.recovery = new GroupRecovery(local, peers);
@@ -84,6 +94,9 @@ public final class SiteLog implements ReplicatedLog {
         findReplacement().ifPresent(current -> {
             current.contactStandbys();
             current.advanceReplacement();
+            if (member != null && current.isResizeCommitted()) {
+                recovery.startResize(member);
+            }
         });
         // An idle standby has no timer.
         if (member != null || recovery.isSearching() || local.isWithdrawn()) {
@@ -160,7 +173,7 @@ public final class SiteLog implements ReplicatedLog {
             if (loop.nanoTime() >= nextWarningNanos) {
                 nextWarningNanos = loop.nanoTime() + WARNING_PERIOD_NANOS;
                 LOGGER.warn(
-                        "{} dropped a replication message from node {}, which is malformed or needs a later release: {}",
+                        "{} dropped a replication message from node {}, which is malformed or of an incompatible release: {}",
                         local.getId(),
                         node,
                         e.getMessage());
@@ -211,24 +224,25 @@ public final class SiteLog implements ReplicatedLog {
             switch (status.getRequest()) {
                 case ACCEPT_FENCE -> recovery.handleFence(status.getFence());
                 case FORCE_RECOVERY ->
-                    recovery.permitForcedRecovery(
-                            status.hasEchoNanos()
-                                    ? status.getEchoNanos()
-                                    : local.getLoop().nanoTime(),
-                            status.getMinForcedPosition());
+                    recovery.permitForcedRecovery(status.getEchoNanos(), status.getMinForcedPosition());
                 case RECORD_FINAL_POSITION -> local.recordFinalPosition(sender, status.getPosition());
                 case REPORT_UNREACHABLE_LEADER -> reachability.handleReport();
                 case TRANSFER_LEADERSHIP -> offerLeadership(sender.node());
                 case NONE, PROBE, UNRECOGNIZED -> {}
             }
-            recovery.advanceRecovery();
+            recovery.handleStatus(sender, status);
             findReplacement().ifPresent(VoterReplacement::advanceReplacement);
         }
         local.leaveGroupIfExcluded();
         if (status.getRequest() != PeerStatus.Request.NONE) {
             boolean needsStatus =
                     !addressed && (recovery.isSearching() || findReplacement().isPresent());
-            local.sendStatus(sender, needsStatus ? PeerStatus.Request.PROBE : PeerStatus.Request.NONE);
+            local.sendMessage(
+                    sender,
+                    ReplicationMessage.newBuilder()
+                            .setStatus(local.describeStatus()
+                                    .setRequest(needsStatus ? PeerStatus.Request.PROBE : PeerStatus.Request.NONE)
+                                    .setEchoNanos(status.getSentNanos())));
         }
     }
 
@@ -277,19 +291,34 @@ public final class SiteLog implements ReplicatedLog {
 
     @Override
     public boolean isFailingVoter() {
-        return local.getStore().isLatestSyncFailing() && local.getVoters().size() == Site.VOTER_COUNT && isVoter();
+        return local.getStore().isLatestSyncFailing() && local.hasSpareVoter() && isVoter();
     }
 
     @Override
     public boolean isRedundant() {
-        return local.getVoters().size() == Site.VOTER_COUNT
+        return local.getVoters().size() == local.getCommittedSize().getVoterCount()
                 && local.getOtherNodes().containsAll(local.getVoters());
+    }
+
+    @Override
+    public int getCommitQuorum() {
+        return local.getCommittedSize().getCommitQuorum(local.getVoters().size());
     }
 
     @Override
     public int getFailureTolerance() {
         RaftMember member = local.getMember();
-        return member == null ? 0 : member.getFailureTolerance(peers::isDiskSlow);
+        return member == null
+                ? 0
+                : Math.max(0, member.listHealthyVoters(peers::isDiskSlow).size() - member.getQuorum());
+    }
+
+    @Override
+    public int getRackTolerance() {
+        RaftMember member = local.getMember();
+        return member == null
+                ? 0
+                : local.getSite().computeRackTolerance(member.listHealthyVoters(peers::isDiskSlow), member.getQuorum());
     }
 
     @Override
@@ -309,11 +338,14 @@ public final class SiteLog implements ReplicatedLog {
         RaftMember member = local.getMember();
         // The nodes that will fill the group may have an older release, and this process may not have heard them yet.
         if (member == null
-                || member.getState().votingMemberCount()
-                        < Math.min(Site.VOTER_COUNT, local.getOtherNodes().size() + 1)) {
+                || member.getMembership().getVotersCount()
+                        < Math.min(
+                                member.getSize().getVoterCount(),
+                                local.getOtherNodes().size() + 1)) {
             return 0;
         }
         return member.getState().remoteMembers().stream()
+                .filter(Endpoint.class::isInstance)
                 .mapToInt(endpoint -> peers.getFormatVersion((Endpoint) endpoint))
                 .reduce(local.getReplica().getFormatVersion(), Math::min);
     }

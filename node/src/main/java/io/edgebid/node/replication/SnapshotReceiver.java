@@ -52,7 +52,7 @@ final class SnapshotReceiver {
                     .createSnapshotEntryBuilder()
                     .setTerm(packet.getLogTerm())
                     .setIndex(packet.getLogIndex())
-                    .setGroupMembersView(EntryCodec.decodeMembership(packet.getMembership()))
+                    .setGroupMembersView(PacketCodec.decodeMembership(packet))
                     .setSnapshotChunks(chunks)
                     .build();
             prepareSnapshot(

@@ -4,6 +4,7 @@ import io.edgebid.node.platform.EventLoop;
 import io.edgebid.node.proto.PeerStatus;
 import java.util.Collection;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -58,6 +59,11 @@ final class StatusTable {
     int getFormatVersion(Endpoint endpoint) {
         AdvertisedFormat format = formatsByNode.get(endpoint.node());
         return format != null && format.incarnation() == endpoint.incarnation() ? format.version() : 0;
+    }
+
+    /** Returns whether one of {@code nodes} that this process has heard advertised a format below {@code version} last. */
+    boolean hasFormatBelow(List<Integer> nodes, int version) {
+        return nodes.stream().map(formatsByNode::get).anyMatch(format -> format != null && format.version() < version);
     }
 
     void expireStatuses() {

@@ -1,22 +1,26 @@
 package io.edgebid.node.replication;
 
+import io.edgebid.core.model.Formats;
 import io.edgebid.core.model.Site;
 import io.edgebid.node.proto.Member;
+import io.edgebid.node.proto.Membership;
+import io.edgebid.node.proto.MembershipChange;
+import io.edgebid.node.proto.MembershipChange.Mode;
 import io.edgebid.node.proto.PeerStatus;
-import io.microraft.MembershipChangeMode;
-import io.microraft.RaftEndpoint;
+import io.edgebid.node.proto.Resize;
 import io.microraft.impl.state.RaftState;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Keeps three live voters during one leadership: adds a learner, waits until it has caught up, removes the failed
- * voter, then promotes the learner. Promoting first would make four voters, with which the learner's crash stalls the
- * group and MicroRaft commits without a majority.
+ * Keeps a group complete, live and spread over racks during one leadership: adds a learner, waits until it has caught up,
+ * removes the voter that it replaces, then promotes it. Promoting first would make one voter too many, with which two quorums
+ * need not overlap enough. It also plans a resize, once the site has the nodes for another size.
  */
 final class VoterReplacement {
     private static final Logger LOGGER = LoggerFactory.getLogger(VoterReplacement.class);
@@ -28,6 +32,7 @@ final class VoterReplacement {
     private final RaftMember leader;
     private final StatusTable peers;
     private final int term;
+    private final GroupSize size;
     private List<Member> announcedVoters = List.of();
     private int announcementIndex;
     private boolean changePending;
@@ -37,15 +42,23 @@ final class VoterReplacement {
         this.leader = leader;
         this.peers = peers;
         this.term = leader.getLeadershipTerm();
+        this.size = leader.getSize();
     }
 
     boolean isCurrent() {
         return leader.getLeadershipTerm() == term;
     }
 
-    /** Looks for standbys if one is needed. Otherwise tells them the voters: all after a change, else one per tick. */
+    /**
+     * Looks for standbys if one is needed. Otherwise tells them the voters: all after a change, else one per tick, which it
+     * also asks for its status if that could improve the group.
+     */
     void contactStandbys() {
         List<Integer> nodes = new ArrayList<>(local.getOtherNodes());
+        if (needsResize()) {
+            nodes.forEach(node -> local.sendStatus(node, PeerStatus.Request.PROBE));
+            return;
+        }
         nodes.removeAll(
                 leader.listResponsiveVoters().stream().map(Endpoint::node).toList());
         List<Member> voters = local.getCommitPoint().getMembership().getVotersList();
@@ -56,7 +69,9 @@ final class VoterReplacement {
             nodes.forEach(node -> local.sendStatus(node, PeerStatus.Request.NONE));
         } else if (!nodes.isEmpty()) {
             announcementIndex = (announcementIndex + 1) % nodes.size();
-            local.sendStatus(nodes.get(announcementIndex), PeerStatus.Request.NONE);
+            int node = nodes.get(announcementIndex);
+            local.sendStatus(
+                    node, findCrowdedVoter(node).isPresent() ? PeerStatus.Request.PROBE : PeerStatus.Request.NONE);
         }
     }
 
@@ -65,24 +80,34 @@ final class VoterReplacement {
         if (changePending || !isCurrent()) {
             return;
         }
-        RaftState state = leader.getState();
-        for (RaftEndpoint endpoint : state.remoteMembers()) {
-            if (!state.isVotingMember(endpoint)) {
-                advanceLearner((Endpoint) endpoint);
-                return;
-            }
+        Membership membership = leader.getMembership();
+        if (membership.getLearnersCount() > 0) {
+            advanceLearner(Endpoint.decode(membership.getLearners(0)));
+            return;
         }
-        Optional<Endpoint> deletedVoter = findDeletedVoter();
-        if (deletedVoter.isPresent()) {
-            changeMembership(deletedVoter.get(), MembershipChangeMode.REMOVE_MEMBER);
-        } else if (needsVoter()) {
-            // A restarted voter comes first, since other sites are connected to its node.
-            listStandbys().stream()
-                    .filter(standby -> peers.getFormatVersion(standby)
-                            >= local.getReplica().getStateFormatVersion())
-                    .min(Comparator.comparing(standby -> !local.getVoters().contains(standby.node())))
-                    .ifPresent(standby -> changeMembership(standby, MembershipChangeMode.ADD_LEARNER));
-        }
+        findDeletedVoter()
+                .map(voter -> createChange(Mode.REMOVE_MEMBER, voter))
+                .or(() -> chooseLearner().map(standby -> createChange(Mode.ADD_LEARNER, standby)))
+                .or(this::planResize)
+                .ifPresent(this::changeMembership);
+    }
+
+    private Optional<Endpoint> chooseLearner() {
+        boolean needed = needsVoter();
+        List<Integer> liveVoters = new ArrayList<>(List.of(local.getId().index()));
+        leader.listResponsiveVoters().forEach(voter -> liveVoters.add(voter.node()));
+        Membership membership = leader.getMembership();
+        // Any voter may come to found the resized group, of which it must then be one.
+        return listStandbys().stream()
+                .filter(standby -> !membership.hasResize()
+                        || membership.getResize().getNodesList().contains(standby.node()))
+                .filter(standby -> needed
+                        ? !liveVoters.contains(standby.node())
+                        : !needsResize() && findCrowdedVoter(standby.node()).isPresent())
+                // A restarted voter comes first, since other sites are connected to its node.
+                .min(Comparator.comparing(
+                                (Endpoint standby) -> !local.getVoters().contains(standby.node()))
+                        .thenComparingInt(standby -> local.getSite().countInDomain(liveVoters, standby.node())));
     }
 
     private void advanceLearner(Endpoint learner) {
@@ -90,31 +115,91 @@ final class VoterReplacement {
         long requiredIndex =
                 Math.max(state.committedGroupMembers().getLogIndex(), state.commitIndex() - MAX_LEARNER_LAG_COUNT);
         if (hasFailed(learner, LEARNER_TIMEOUT_NANOS)) {
-            changeMembership(learner, MembershipChangeMode.REMOVE_MEMBER);
+            changeMembership(createChange(Mode.REMOVE_MEMBER, learner));
         } else if (leader.isResponsive(learner) && leader.getMatchIndex(learner) >= requiredIndex) {
-            if (state.votingMemberCount() < Site.VOTER_COUNT) {
-                changeMembership(learner, MembershipChangeMode.ADD_OR_PROMOTE_TO_FOLLOWER);
-            } else {
-                Endpoint redundant = leader.listOtherVoters().stream()
-                        .filter(voter -> voter.node() == learner.node())
-                        .findFirst()
+            // A node is never two voters, since its disk would count twice in a recovery.
+            Optional<Endpoint> redundant = leader.listOtherVoters().stream()
+                    .filter(voter -> voter.node() == learner.node())
+                    .findFirst();
+            if (isComplete()) {
+                redundant = redundant
                         .or(this::findFailedVoter)
-                        .orElse(learner);
-                changeMembership(redundant, MembershipChangeMode.REMOVE_MEMBER);
+                        .or(() -> findCrowdedVoter(learner.node()))
+                        .or(() -> Optional.of(learner));
             }
+            changeMembership(
+                    redundant.isPresent()
+                            ? createChange(Mode.REMOVE_MEMBER, redundant.get())
+                            : createChange(Mode.ADD_OR_PROMOTE_TO_FOLLOWER, learner));
         }
     }
 
     /** A site that has shrunk to two nodes has no standby to wait for, and every recovery would wait for this voter. */
     private Optional<Endpoint> findDeletedVoter() {
-        return local.getOtherNodes().size() == 1 && leader.getState().votingMemberCount() == Site.VOTER_COUNT
+        return local.getOtherNodes().size() == 1 && size == GroupSize.THREE && isComplete()
                 ? findFailedVoter().filter(voter -> !local.getOtherNodes().contains(voter.node()))
                 : Optional.empty();
     }
 
+    /** Returns a follower whose rack's failure would end the quorum, if {@code node} has a rack with fewer voters. */
+    private Optional<Endpoint> findCrowdedVoter(int node) {
+        Site site = local.getSite();
+        List<Integer> voters = RecoveryQuorum.listNodes(leader.getMembership().getVotersList());
+        List<Endpoint> followers = leader.listResponsiveVoters();
+        int minCount = Math.max(size.getFailureTolerance() + 1, site.countInDomain(voters, node) + 2);
+        return followers.size() < size.getVoterCount() - 1 || voters.contains(node)
+                ? Optional.empty()
+                : followers.stream()
+                        .filter(voter -> site.countInDomain(voters, voter.node()) >= minCount)
+                        .max(Comparator.comparingInt(voter -> site.countInDomain(voters, voter.node())));
+    }
+
+    private boolean needsResize() {
+        return leader.getMembership().hasResize()
+                || (local.getTargetSize() != size && local.getReplica().getStateFormatVersion() >= Formats.RELEASE_0_6);
+    }
+
+    /** Plans only with nodes that are all present, since a plan cannot be withdrawn. */
+    private Optional<MembershipChange> planResize() {
+        Membership membership = leader.getMembership();
+        if (!needsResize() || membership.hasResize()) {
+            return Optional.empty();
+        }
+        Site site = local.getSite();
+        GroupSize newSize = local.getTargetSize();
+        List<Integer> voters = new ArrayList<>(RecoveryQuorum.listNodes(membership.getVotersList()));
+        voters.retainAll(site.listNodes());
+        List<Integer> standbys = listStandbys().stream().map(Endpoint::node).toList();
+        List<Integer> nodes = site.chooseVoters(voters, standbys, newSize.getVoterCount());
+        int maxNodeCount = newSize == GroupSize.THREE ? GroupSize.FIVE.getVoterCount() - 1 : newSize.getVoterCount();
+        // A standby of an earlier release would reject every status of the new group.
+        if (nodes.size() < newSize.getVoterCount()
+                || nodes.size() > maxNodeCount
+                || leader.listResponsiveVoters().size() + 1 < voters.size()
+                || peers.hasFormatBelow(local.getOtherNodes(), Formats.RELEASE_0_6)) {
+            return Optional.empty();
+        }
+        Resize.Builder resize = Resize.newBuilder()
+                .setVoterCount(newSize.encode())
+                .addAllNodes(nodes)
+                .setGroupEpoch(leader.getGroup().getEpoch());
+        LOGGER.info("{} plans a group of {} voters among nodes {}", local.getId(), newSize.getVoterCount(), nodes);
+        return Optional.of(MembershipChange.newBuilder()
+                .setMode(Mode.PLAN_RESIZE)
+                .setResult(membership.toBuilder().setResize(resize))
+                .build());
+    }
+
+    boolean isResizeCommitted() {
+        return !changePending && isCurrent() && leader.getMembership().hasResize();
+    }
+
+    private boolean isComplete() {
+        return leader.listOtherVoters().size() + 1 == size.getVoterCount();
+    }
+
     private boolean needsVoter() {
-        return leader.getState().votingMemberCount() < Site.VOTER_COUNT
-                || findFailedVoter().isPresent();
+        return !isComplete() || findFailedVoter().isPresent();
     }
 
     private Optional<Endpoint> findFailedVoter() {
@@ -127,23 +212,51 @@ final class VoterReplacement {
     private boolean hasFailed(Endpoint member, long timeoutNanos) {
         return !leader.isResponsive(member)
                 && (leader.getSilenceNanos(member) > timeoutNanos
-                        || listStandbys().stream().anyMatch(standby -> standby.node() == member.node()));
+                        || streamNonMembers().anyMatch(standby -> standby.node() == member.node()));
     }
 
+    /** Lists the nodes that could join the group, and lead it. */
     private List<Endpoint> listStandbys() {
+        int minFormat = local.getReplica().getStateFormatVersion();
+        return streamNonMembers()
+                .filter(standby -> peers.getFormatVersion(standby) >= minFormat)
+                .toList();
+    }
+
+    private Stream<Endpoint> streamNonMembers() {
         return peers.listPeers().stream()
                 .filter(peer -> !peer.status().hasGroup()
                         && !peer.status().getWithdrawn()
                         && !LogOrder.isNewer(peer.status().getPosition().getGroup(), leader.getGroup())
                         && !leader.getState().isKnownMember(peer.endpoint()))
-                .map(StatusTable.ReceivedStatus::endpoint)
-                .toList();
+                .map(StatusTable.ReceivedStatus::endpoint);
     }
 
-    private void changeMembership(Endpoint endpoint, MembershipChangeMode mode) {
+    private MembershipChange createChange(Mode mode, Endpoint endpoint) {
         LOGGER.info("{} changes the membership: {} {}", local.getId(), mode, endpoint);
+        Member member = endpoint.encode();
+        Membership membership = leader.getMembership();
+        List<Member> voters = new ArrayList<>(membership.getVotersList());
+        voters.remove(member);
+        Membership.Builder result = membership.toBuilder().clearVoters().addAllVoters(voters);
+        if (!membership.getVotersList().contains(member)) {
+            result.clearLearners();
+        }
+        if (mode == Mode.ADD_LEARNER) {
+            result.addLearners(member);
+        } else if (mode == Mode.ADD_OR_PROMOTE_TO_FOLLOWER) {
+            result.addVoters(member);
+        }
+        return MembershipChange.newBuilder()
+                .setMode(mode)
+                .setMember(member)
+                .setResult(result)
+                .build();
+    }
+
+    private void changeMembership(MembershipChange change) {
         changePending = true;
-        leader.changeMembership(endpoint, mode, () -> {
+        leader.changeMembership(change, () -> {
             changePending = false;
             advanceReplacement();
         });

@@ -2,6 +2,7 @@ package io.edgebid.node.runtime;
 
 import io.edgebid.core.forwarding.LeaderClock;
 import io.edgebid.core.model.NodeId;
+import io.edgebid.core.model.Site;
 import io.edgebid.core.model.Timing;
 import io.edgebid.core.proto.LeaderNotice;
 import io.edgebid.core.proto.PeerSummary;
@@ -15,6 +16,7 @@ final class LeaderTracker {
     /** A live leader sends notices more often. After this a lower term is accepted, so a wrong one does not last. */
     private static final long NOTICE_RETENTION = Timing.fromMillis(3000);
 
+    private final NodeId self;
     private final Network network;
     private final Runnable onLeaderChanged;
     private final LeaderClock clock = new LeaderClock();
@@ -22,10 +24,12 @@ final class LeaderTracker {
     private LeaderNotice latestNotice = LeaderNotice.getDefaultInstance();
     private LeaderNotice latestSummary = LeaderNotice.getDefaultInstance();
     private List<NodeId> connectedNodes = List.of();
+    private long releaseNoticeNanos = Timing.NEVER;
     private long noticeNanos = Timing.NEVER;
     private long workerStoppingNanos = Timing.NEVER;
 
-    LeaderTracker(Network network, Runnable onLeaderChanged) {
+    LeaderTracker(NodeId self, Network network, Runnable onLeaderChanged) {
+        this.self = self;
         this.network = network;
         this.onLeaderChanged = onLeaderChanged;
     }
@@ -57,13 +61,13 @@ final class LeaderTracker {
         return workerStoppingNanos;
     }
 
-    /** Returns whether the latest notice has arrived after {@code timeNanos}, and says that no worker needs the voters. */
+    /** Returns whether a notice after {@code timeNanos} has said that no worker needs the voters, and none has revoked that. */
     boolean isQuorumReleasedSince(long timeNanos) {
-        return noticeNanos > timeNanos && !latestNotice.getWorkerStopping();
+        return releaseNoticeNanos > timeNanos;
     }
 
-    /** {@code voter} says whether this node is one. */
-    void handleNotice(NodeId sender, LeaderNotice notice, boolean voter, long arrivalNanos, long nowNanos) {
+    /** {@code voterCount} is that of this node's group, or 0 if it is no voter. */
+    void handleNotice(NodeId sender, LeaderNotice notice, int voterCount, long arrivalNanos, long nowNanos) {
         if (notice.getTerm() < latestNotice.getTerm() && nowNanos - noticeNanos < NOTICE_RETENTION) {
             return;
         }
@@ -72,6 +76,11 @@ final class LeaderTracker {
         if (notice.getWorkerStopping() || latestNotice.getWorkerStopping()) {
             workerStoppingNanos = nowNanos;
         }
+        if (notice.getWorkerStopping()) {
+            releaseNoticeNanos = Timing.NEVER;
+        } else if (!leaderChanged) {
+            releaseNoticeNanos = nowNanos;
+        }
         noticeNanos = nowNanos;
         latestNotice = notice;
         clock.recordNotice(notice, arrivalNanos);
@@ -79,18 +88,24 @@ final class LeaderTracker {
         if (leaderChanged) {
             onLeaderChanged.run();
         }
-        if (notice.getPeersCount() > 0 || !voter) {
+        if (notice.getPeersCount() > 0 || voterCount == 0) {
             latestSummary = notice;
-            connectToPeers(notice.getPeersList());
+            connectToPeers(notice.getPeersList(), voterCount);
         }
     }
 
-    /** Every voter connects to every voter of its site's peers, so that no failover waits for a handshake. */
-    private void connectToPeers(List<PeerSummary> peers) {
+    /**
+     * Connects each of two sites' leaders to every voter of the other, so that no failover waits for a handshake. Followers connect
+     * to each other, for two failovers at once, only between groups of three: two groups of six would need 36 connections, not 11.
+     */
+    private void connectToPeers(List<PeerSummary> peers, int voterCount) {
         List<NodeId> nodes = new ArrayList<>();
         for (PeerSummary peer : peers) {
             if (peer.getCandidate()) {
-                peer.getVotersList().forEach(voter -> nodes.add(new NodeId(peer.getSite(), voter)));
+                boolean toAll =
+                        self.equals(leader) || Math.max(voterCount, peer.getVotersCount()) <= Site.MIN_VOTER_COUNT;
+                (toAll ? peer.getVotersList() : List.of(peer.getLeader()))
+                        .forEach(node -> nodes.add(new NodeId(peer.getSite(), node)));
             }
         }
         if (!nodes.equals(connectedNodes)) {

@@ -7,6 +7,7 @@ import io.edgebid.core.forwarding.RequestForwarder;
 import io.edgebid.core.leader.LeaderContext;
 import io.edgebid.core.leader.MoveDurationListener;
 import io.edgebid.core.leader.SchedulingDelay;
+import io.edgebid.core.lease.CommitteeRetirement;
 import io.edgebid.core.ledger.Ledger;
 import io.edgebid.core.model.Directory;
 import io.edgebid.core.model.NodeId;
@@ -23,7 +24,6 @@ import io.edgebid.core.proto.Frame;
 import io.edgebid.core.proto.RelayedEnvelope;
 import io.edgebid.core.proto.RequestClass;
 import io.edgebid.core.proto.SiteMessage;
-import io.edgebid.core.worker.FallbackLease;
 import io.edgebid.core.worker.TaskExecutor;
 import io.edgebid.core.worker.Worker;
 import io.edgebid.node.blob.BlobService;
@@ -60,8 +60,10 @@ public final class Node implements NodeService, PausableNode, FrameReceiver {
     private final BlobService blobs;
     private final ExecutionFile executionFile;
     private final Worker worker;
-    private final FallbackLease fallbackLease;
+
     private final RequestForwarder forwarder;
+    private final long startNanos;
+
     private final FrameFilter filter;
     private final LeaderTracker leaders;
     private final NodeLifecycle lifecycle;
@@ -80,7 +82,7 @@ public final class Node implements NodeService, PausableNode, FrameReceiver {
         this.loop = platform.loop();
         this.observer = observer;
         this.directory = settings.directory();
-        this.leaders = new LeaderTracker(platform.network(), this::handleLeaderChange);
+        this.leaders = new LeaderTracker(settings.id(), platform.network(), this::handleLeaderChange);
         Site site = getOwnSite();
         this.incarnation = platform.random().nextLong();
         this.blobs = new BlobService(settings.id(), loop, platform.disk(), this::send, new BlobOwner());
@@ -93,8 +95,7 @@ public final class Node implements NodeService, PausableNode, FrameReceiver {
                 observer,
                 report -> sendToLeader(Frame.newBuilder().setWorkerReport(report)));
         worker.setMachines(site.machines(), settings.id().index());
-        this.fallbackLease = new FallbackLease(
-                settings.id().index(), incarnation, loop.nanoTime(), worker, this::sendCommitteeMessage);
+        this.startNanos = loop.nanoTime();
         this.forwarder = new RequestForwarder(
                 incarnation,
                 (request, nowNanos) -> sendToLeader(
@@ -161,7 +162,10 @@ public final class Node implements NodeService, PausableNode, FrameReceiver {
                     .setRelayed(
                             RelayedEnvelope.newBuilder().setSite(sender.site()).setEnvelope(frame.getEnvelope())));
         } else if (frame.hasBlobTransfer()
-                || (!lifecycle.isStopped() && (leadership != null || isFromLeader(frame) || frame.hasCommittee()))) {
+                || (!lifecycle.isStopped()
+                        && (leadership != null
+                                || isFromLeader(frame)
+                                || frame.getCommittee().hasCommittee()))) {
             Frame valid = filter.filterFrame(sender, frame);
             if (valid != null) {
                 dispatchFrame(sender, valid, arrivalNanos);
@@ -237,21 +241,33 @@ public final class Node implements NodeService, PausableNode, FrameReceiver {
             case REPLY -> forwarder.handleReply(frame.getReply(), nowNanos);
             case LEADER_NOTICE ->
                 leaders.handleNotice(
-                        sender, frame.getLeaderNotice(), log.isVoter(), Math.min(arrivalNanos, nowNanos), nowNanos);
+                        sender,
+                        frame.getLeaderNotice(),
+                        log.isVoter() ? log.getVoters().size() : 0,
+                        Math.min(arrivalNanos, nowNanos),
+                        nowNanos);
             case BLOB_TRANSFER -> blobs.handleTransfer(sender, frame.getBlobTransfer());
             case BLOB_COMMAND -> blobs.handleCommand(sender, frame.getBlobCommand());
             case BLOB_REPORT ->
                 deliverIfLeading(
                         controller -> controller.handleBlobReport(sender.index(), frame.getBlobReport(), nowNanos));
-            case COMMITTEE -> handleCommitteeMessage(sender.index(), frame.getCommittee(), nowNanos);
+            case COMMITTEE -> handleCommitteeMessage(sender, frame.getCommittee(), nowNanos);
             case REPLICATION, BODY_NOT_SET -> {}
         }
     }
 
-    private void handleCommitteeMessage(int node, CommitteeMessage message, long nowNanos) {
-        fallbackLease.handleMessage(node, message, nowNanos);
-        if (message.hasStatus()) {
-            deliverIfLeading(controller -> controller.handleCommitteeStatus(node, message.getStatus(), nowNanos));
+    private void handleCommitteeMessage(NodeId sender, CommitteeMessage message, long nowNanos) {
+        if (message.hasCommittee()) {
+            send(
+                    sender,
+                    Frame.newBuilder()
+                            .setCommittee(CommitteeMessage.newBuilder()
+                                    .setStatus(CommitteeRetirement.createStatus(
+                                            message.getCommittee(), nowNanos - startNanos)))
+                            .build());
+        } else if (message.hasStatus()) {
+            deliverIfLeading(
+                    controller -> controller.handleCommitteeStatus(sender.index(), message.getStatus(), nowNanos));
         }
     }
 
@@ -388,7 +404,6 @@ public final class Node implements NodeService, PausableNode, FrameReceiver {
     private void stepWorker() {
         if (!lifecycle.isStopped()) {
             worker.step(loop.nanoTime());
-            fallbackLease.step(loop.nanoTime());
             probeSilentLeader();
             blobs.tick();
             long nowNanos = loop.nanoTime();
@@ -424,18 +439,6 @@ public final class Node implements NodeService, PausableNode, FrameReceiver {
         // A relayed envelope can name any site.
         if (leadership != null && !site.equals(settings.id().site()) && directory.containsSite(site)) {
             leadership.sendImmediately(site, message);
-        }
-    }
-
-    private void sendCommitteeMessage(int node, CommitteeMessage.Builder message) {
-        if (message.hasStatus()) {
-            message.getStatusBuilder().addAllDirectoryNodes(getOwnSite().listNodes());
-        }
-        // The leader that named the member may have had a newer directory.
-        if (node < getOwnSite().machines().size()) {
-            send(
-                    new NodeId(settings.id().site(), node),
-                    Frame.newBuilder().setCommittee(message).build());
         }
     }
 

@@ -104,7 +104,6 @@ final class NodeLifecycle {
         boolean idle =
                 (leaseReleased && !forwarder.hasOpenCalls()) || (!handingOver && nowNanos >= shutdownDeadlineNanos);
         if (!worker.isIdle()) {
-            // A fallback lease lets tasks finish their stop without a leader.
             workerBusyNanos = nowNanos;
         }
         boolean saved = worker.isIdle() && (worker.isFlushed() || nowNanos - workerBusyNanos >= FLUSH_TIMEOUT);

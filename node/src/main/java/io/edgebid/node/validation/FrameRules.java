@@ -174,7 +174,6 @@ final class FrameRules {
             entry(".free_slots", Site.MAX_MACHINE_COUNT),
             entry(".free_memory_mib", Site.MAX_MACHINE_COUNT),
             entry(".machines", Site.MAX_MACHINE_COUNT),
-            entry(".directory_nodes", Site.MAX_MACHINE_COUNT),
             entry("Committee.members", Site.MAX_MACHINE_COUNT),
             entry("PromoteTasks.task_ids", PromoteRequest.MAX_TASK_COUNT),
             entry("ShedPlan.task_ids", ApiLimits.MAX_SHED_TASK_COUNT),

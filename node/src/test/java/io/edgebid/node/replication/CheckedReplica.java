@@ -18,7 +18,7 @@ final class CheckedReplica implements Replica {
     long lastAgeErrorNanos;
 
     /** The format of the log from its next entry on, if this replica leads. */
-    int writtenFormatVersion = 1;
+    int writtenFormatVersion = 5;
 
     long decodingNanos;
     int snapshotCount;
@@ -34,7 +34,7 @@ final class CheckedReplica implements Replica {
     CheckedReplica(SimulatedSite site, SimulatedNode node) {
         this.site = site;
         this.node = node;
-        this.formatVersion = site.formatVersions.getOrDefault(node.index, 1);
+        this.formatVersion = site.formatVersions.getOrDefault(node.index, Math.max(5, site.minStateFormatVersion));
     }
 
     @Override
@@ -44,7 +44,7 @@ final class CheckedReplica implements Replica {
 
     @Override
     public int getStateFormatVersion() {
-        return writtenFormatVersion;
+        return Math.max(writtenFormatVersion, site.minStateFormatVersion);
     }
 
     private void rejectDataUnless(boolean applicable) {

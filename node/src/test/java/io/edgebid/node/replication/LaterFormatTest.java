@@ -11,14 +11,14 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Node 0 reads only ledger format 1, and the others also format 2. */
+/** Node 0 reads only ledger format 5, and the others also format 6. */
 class LaterFormatTest {
     private SimulatedSite site;
 
     private void startSite(int nodeCount) {
         site = new SimulatedSite(1, nodeCount, 16);
         for (int index = 1; index < nodeCount; index++) {
-            site.formatVersions.put(index, 2);
+            site.formatVersions.put(index, 6);
             site.restartNode(index);
         }
         site.runUntil(5000, site::hasAllVoters);
@@ -29,7 +29,7 @@ class LaterFormatTest {
 
     /** As a leader would that ignores the formats that its members advertise. */
     private void commitLaterFormat(int entryCount) {
-        site.awaitLeader().replica.writtenFormatVersion = 2;
+        site.awaitLeader().replica.writtenFormatVersion = 6;
         site.commitEntries(entryCount, 0);
         site.runFor(500);
     }
@@ -46,26 +46,26 @@ class LaterFormatTest {
 
         site.runFor(500);
 
-        assertThat(formatsByIncarnation.values()).containsExactlyInAnyOrder(1, 2, 2);
+        assertThat(formatsByIncarnation.values()).containsExactlyInAnyOrder(5, 6, 6);
     }
 
     @Test
     void hasACommonFormatOnlyOnceEveryMemberAdvertisesIt() {
         startSite(3);
-        assertThat(site.awaitLeader().log.getCommonFormatVersion()).isOne();
+        assertThat(site.awaitLeader().log.getCommonFormatVersion()).isEqualTo(5);
 
-        site.formatVersions.put(0, 2);
+        site.formatVersions.put(0, 6);
         site.restartNode(0);
         site.runUntil(5000, site::hasAllVoters);
 
-        assertThat(site.awaitLeader().log.getCommonFormatVersion()).isEqualTo(2);
+        assertThat(site.awaitLeader().log.getCommonFormatVersion()).isEqualTo(6);
     }
 
     /** A later format would exclude every standby from the new group. */
     @Test
     void forcedRecoveryByTheOnlyUpgradedNodeKeepsTheFormatOfTheStandbys() {
         site = new SimulatedSite(1, 5, 16);
-        site.formatVersions.put(0, 2);
+        site.formatVersions.put(0, 6);
         site.restartNode(0);
         site.runUntil(5000, site::hasAllVoters);
         site.commitEntries(1, 0);
@@ -83,7 +83,7 @@ class LaterFormatTest {
             maxVersion.accumulateAndGet(survivor.log.getCommonFormatVersion(), Math::max);
             return survivor.log.getFailureTolerance() == 1;
         });
-        assertThat(maxVersion).hasValue(1);
+        assertThat(maxVersion).hasValue(5);
     }
 
     /** The leader does not add it again, with or without a snapshot after the entry. */
@@ -107,7 +107,7 @@ class LaterFormatTest {
         assertThat(outdated.replica.rejectionCount).isOne();
         assertThat(site.awaitLeader().log.getFailureTolerance()).isZero();
 
-        site.formatVersions.put(0, 2);
+        site.formatVersions.put(0, 6);
         site.restartNode(0);
         site.runUntil(5000, site::hasAllVoters);
         site.commitEntries(1, 0);
@@ -127,13 +127,13 @@ class LaterFormatTest {
     @ValueSource(ints = {1, 40})
     void letsTheOthersRecoverFromALogThatItCannotApply(int entryCount) {
         startSite(3);
-        site.formatVersions.put(0, 2);
+        site.formatVersions.put(0, 6);
         site.restartNode(0);
         site.runUntil(5000, site::hasAllVoters);
         commitLaterFormat(entryCount);
 
         // All logs are equal, so the downgraded node is the founder at first.
-        site.formatVersions.put(0, 1);
+        site.formatVersions.put(0, 5);
         List.copyOf(site.nodes).forEach(node -> site.restartNode(node.index));
         site.commitEntries(1, 0);
 

@@ -30,7 +30,7 @@ class RecoveryLossTest {
 
     private void assertRefused(int node, RecoveryLoss acceptedLoss, String... expectedTexts) {
         RecoveryResult result = forceRecovery(node, acceptedLoss);
-        assertThat(result.status()).isEqualTo(RecoveryResult.Status.REFUSED);
+        assertThat(result.status()).as("%s", site.nodes).isEqualTo(RecoveryResult.Status.REFUSED);
         assertThat(result.detail()).contains(expectedTexts);
         site.runFor(10_000);
         assertThat(site.nodes).noneMatch(each -> each.alive && each.replica.leading);

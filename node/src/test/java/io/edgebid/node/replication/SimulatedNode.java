@@ -44,7 +44,8 @@ final class SimulatedNode implements EventLoop {
         disk.setFaultHook(this::onDiskOperation);
         Platform platform =
                 new Platform(this, new SimulatedNetwork(), disk, site.random.split(), this::handleFatalError);
-        this.log = new SiteLog(new NodeId(site.site.id(), index), site.site, platform, replica, site.snapshotInterval);
+        this.log = new SiteLog(
+                new NodeId(site.site.id(), index), site.site, platform, replica, site.snapshotInterval, site.maxSize);
         log.start();
     }
 

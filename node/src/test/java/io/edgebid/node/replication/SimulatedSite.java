@@ -1,6 +1,7 @@
 package io.edgebid.node.replication;
 
 import com.google.protobuf.ByteString;
+import io.edgebid.core.model.Formats;
 import io.edgebid.core.model.Machine;
 import io.edgebid.core.model.Site;
 import io.edgebid.core.proto.Frame;
@@ -25,7 +26,7 @@ final class SimulatedSite {
     static final long MILLISECOND = 1_000_000;
 
     final SplittableRandom random;
-    final Site site;
+    Site site;
     final List<SimulatedNode> nodes = new ArrayList<>();
     /** The state hash after each committed entry, by entry count. */
     final Map<Integer, Long> committedHashes = new HashMap<>();
@@ -33,10 +34,14 @@ final class SimulatedSite {
     final Set<List<Integer>> blockedLinks = new HashSet<>();
 
     final SnapshotInterval snapshotInterval;
+    /** Of each node's next process. */
+    GroupSize maxSize;
     /** Changes each message in transit. */
     UnaryOperator<ByteString> messageMutator = UnaryOperator.identity();
-    /** The ledger format of each node's next process, if it is not 1. */
+    /** The ledger format of each node's next process, if it is not 5. */
     final Map<Integer, Integer> formatVersions = new HashMap<>();
+    /** Stands for a committed record that has raised the ledger's format. */
+    int minStateFormatVersion;
     /** Peers state what is false, so the replicas do not check their history. */
     boolean historyForged;
 
@@ -63,17 +68,41 @@ final class SimulatedSite {
     }
 
     SimulatedSite(long seed, int nodeCount, SnapshotInterval snapshotInterval) {
+        this(seed, createSite(nodeCount, 0), snapshotInterval, GroupSize.THREE);
+    }
+
+    SimulatedSite(long seed, Site site, SnapshotInterval snapshotInterval, GroupSize maxSize) {
         this.random = new SplittableRandom(seed);
         this.snapshotInterval = snapshotInterval;
-        this.site = new Site(
+        this.site = site;
+        this.maxSize = maxSize;
+        this.minStateFormatVersion = maxSize == GroupSize.THREE ? 0 : Formats.RELEASE_0_6;
+        for (int index = 0; index < site.machines().size(); index++) {
+            nodes.add(new SimulatedNode(this, index, new MemoryDisk()));
+        }
+    }
+
+    /** Consecutive nodes share a rack. With a {@code rackCount} of 0 there are none. */
+    static Site createSite(int nodeCount, int rackCount) {
+        return new Site(
                 "site",
                 "",
                 1000,
                 IntStream.range(0, nodeCount)
-                        .mapToObj(index -> new Machine(index, 1, 1))
+                        .mapToObj(index -> new Machine(index, 1, 1)
+                                .withRack(rackCount == 0 ? null : "r" + index * rackCount / nodeCount))
                         .toList());
-        for (int index = 0; index < nodeCount; index++) {
-            nodes.add(new SimulatedNode(this, index, new MemoryDisk()));
+    }
+
+    /** Gives every node a new directory, and starts or stops the nodes that it adds or lacks. */
+    void replaceSite(Site newSite) {
+        site = newSite;
+        while (nodes.size() > newSite.machines().size()) {
+            nodes.removeLast().crash();
+        }
+        nodes.stream().filter(node -> node.alive).forEach(node -> node.log.replaceSite(newSite));
+        while (nodes.size() < newSite.machines().size()) {
+            nodes.add(new SimulatedNode(this, nodes.size(), new MemoryDisk()));
         }
     }
 
@@ -93,9 +122,11 @@ final class SimulatedSite {
         }
         do {
             long delayNanos = random.nextLong(random.nextDouble() < longDelayRate ? 3000 * MILLISECOND : MILLISECOND);
-            schedule(
-                    departureDelayNanos + delayNanos,
-                    () -> nodes.get(recipient).log.receive(sender, messageMutator.apply(frame.getReplication())));
+            schedule(departureDelayNanos + delayNanos, () -> {
+                if (recipient < nodes.size()) {
+                    nodes.get(recipient).log.receive(sender, messageMutator.apply(frame.getReplication()));
+                }
+            });
         } while (random.nextDouble() < duplicationRate);
     }
 
@@ -143,10 +174,14 @@ final class SimulatedSite {
     boolean hasAllVoters() {
         return findLeader()
                 .filter(leader -> leader.log.getVoters().stream()
+                                .filter(voter -> voter < nodes.size())
                                 .map(nodes::get)
                                 .filter(node -> node.alive && node.log.isVoter())
                                 .count()
-                        == site.listInitialVoters().size())
+                        == Math.min(
+                                site.listNodes().size(),
+                                maxSize.limitToSite(site).getVoterCount()))
+                .filter(leader -> leader.log.getVoters().stream().allMatch(voter -> voter < nodes.size()))
                 .isPresent();
     }
 

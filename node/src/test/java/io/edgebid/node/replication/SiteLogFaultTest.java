@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -43,6 +44,45 @@ class SiteLogFaultTest {
         createSite(seed);
         site.snapshotPaddingBytes = (int) site.snapshotInterval.minBytes();
         runFaultRounds();
+    }
+
+    @ParameterizedTest
+    @MethodSource("generateEveryFourthSeed")
+    void keepsCommittedEntriesWithFiveOrSixVoters(long seed) {
+        createLargeSite(seed);
+        runFaultRounds();
+    }
+
+    /** A directory adds or removes one node at a time, and the faults begin as the leader resizes its group. */
+    @ParameterizedTest
+    @MethodSource("generateEveryFourthSeed")
+    void keepsCommittedEntriesThroughResizes(long seed) {
+        random = new SplittableRandom(seed);
+        site = new SimulatedSite(
+                random.nextLong(), SimulatedSite.createSite(4, 0), drawSnapshotInterval(), GroupSize.SIX);
+        backups = Stream.generate(MemoryDisk::new).limit(7).toArray(MemoryDisk[]::new);
+        site.generateLoad((20L << random.nextInt(6)) * MILLISECOND);
+        site.commitEntries(1, 0);
+        for (int round = 0; round < 6; round++) {
+            int nodeCount = site.nodes.size();
+            boolean shrinking = nodeCount == 7 || (nodeCount > 4 && random.nextBoolean());
+            site.replaceSite(SimulatedSite.createSite(
+                    shrinking ? nodeCount - 1 : random.nextInt(nodeCount + 1, 8), random.nextInt(4)));
+            site.nodes.forEach(node -> node.crashCountdown = random.nextInt(4) == 0 ? random.nextInt(1, 150) : 0);
+            site.runFor(random.nextInt(300));
+            injectFaults();
+            healFaults();
+            site.commitEntries(1, 0);
+        }
+    }
+
+    private void createLargeSite(long seed) {
+        random = new SplittableRandom(seed);
+        site = new SimulatedSite(
+                random.nextLong(),
+                SimulatedSite.createSite(random.nextInt(5, 9), random.nextInt(4)),
+                drawSnapshotInterval(),
+                GroupSize.SIX);
     }
 
     private void createSite(long seed) {
@@ -145,7 +185,7 @@ class SiteLogFaultTest {
     private void restartNode(SimulatedNode node, boolean diskUnreliable) {
         assertThat(node.diskError).isNull();
         MemoryDisk disk = node.disk;
-        if (diskUnreliable && site.nodes.size() >= Site.VOTER_COUNT) {
+        if (diskUnreliable && site.nodes.size() >= Site.MIN_VOTER_COUNT) {
             disk = random.nextBoolean() ? new MemoryDisk() : backups[node.index].copyFiles();
         }
         SimulatedNode restarted = site.restartNode(node.index, disk);

@@ -4,7 +4,6 @@ import static io.edgebid.lab.simulation.MessageTrace.formatMessage;
 import static java.util.Objects.requireNonNull;
 
 import io.edgebid.core.model.Resources;
-import io.edgebid.core.model.Site;
 import io.edgebid.core.model.Timing;
 import io.edgebid.core.proto.ClientRequest;
 import io.edgebid.core.proto.DrainRequest;
@@ -24,6 +23,7 @@ import io.edgebid.lab.record.RequestOutcome;
 import io.edgebid.lab.scenario.WorkloadEvent.Cancel;
 import io.edgebid.lab.simulation.SimulatedCity;
 import io.edgebid.lab.simulation.SimulatedNode;
+import io.edgebid.node.replication.GroupSize;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -142,7 +142,7 @@ final class ConvergenceCheck {
                 .filter(node -> node.getStatus().voter())
                 .map(node -> node.getId().index())
                 .toList();
-        if (voters.size() != Site.VOTER_COUNT
+        if (voters.size() != GroupSize.forNodeCount(nodes.size()).getVoterCount()
                 || !voters.equals(view.getVotersList())
                 || !nodes.stream().allMatch(node -> node.getStatus().ready())) {
             failures.add("site_recovery: site %s reports {%s}, and its nodes %s"

@@ -52,9 +52,9 @@ public final class Coverage implements SimulationListener {
         REVISED_BID,
         HOLD_EXPIRY,
         WORKER_LEASE_LAPSE,
-        FALLBACK_LEASE_GRANT,
+        GROUP_RESIZED,
         FORCED_RECOVERY,
-        RESTART_WITHOUT_MAJORITY,
+        RESTART_WITH_BARE_QUORUM,
         MACHINE_REMOVED,
         LEASE_LAPSE_AT_NON_ORIGIN_HOST,
         TASK_RETURNED_TO_ORIGIN,
@@ -174,10 +174,6 @@ public final class Coverage implements SimulationListener {
             preparations.inspectEnvelope(transmission.frame().getEnvelope());
         } else if (delivered && transmission.frame().hasReplication()) {
             inspectPacket(site, transmission.parseReplication().getRaft());
-        } else if (delivered && transmission.frame().hasCommittee()) {
-            recordIf(
-                    transmission.frame().getCommittee().getGrant().getDurationNanos() > 0,
-                    Situation.FALLBACK_LEASE_GRANT);
         } else if (delivered) {
             inspectBlobFrame(transmission.frame());
         }
@@ -253,6 +249,7 @@ public final class Coverage implements SimulationListener {
                         : Situation.EARLY_SNAPSHOT_TRANSFER);
         for (RaftEntry entry : packet.getEntriesList()) {
             recordIf(entry.hasMembershipChange(), Situation.MEMBERSHIP_CHANGE);
+            recordIf(entry.getMembershipChange().getResult().hasResize(), Situation.GROUP_RESIZED);
         }
     }
 
@@ -268,7 +265,9 @@ public final class Coverage implements SimulationListener {
             });
         }
         envelope.getVotersList()
-                .forEach(voter -> recordIf(voter >= Site.VOTER_COUNT, Situation.VOTER_REPLACED_BY_STANDBY));
+                .forEach(voter -> recordIf(
+                        voter >= Math.max(Site.MIN_VOTER_COUNT, envelope.getVotersCount() + 1),
+                        Situation.VOTER_REPLACED_BY_STANDBY));
         envelope.getMessagesList().forEach(message -> inspectMessage(site, message));
     }
 

@@ -49,8 +49,7 @@ enum FaultPoint {
     WORKER_START,
     WORKER_STOP,
     WORKER_RENEWAL,
-    COMMITTEE_CHANGE,
-    FALLBACK_RENEWAL,
+
     BLOB_REQUEST,
     BLOB_CHUNK,
     BLOB_STORE,
@@ -106,12 +105,7 @@ enum FaultPoint {
             case REQUEST -> List.of(FORWARDED_REQUEST);
             case REPLY -> List.of(FORWARDED_REPLY);
             case LEADER_NOTICE -> List.of(LEADER_NOTICE);
-            case COMMITTEE ->
-                List.of(
-                        frame.getCommittee().hasCommittee()
-                                        || frame.getCommittee().hasStatus()
-                                ? COMMITTEE_CHANGE
-                                : FALLBACK_RENEWAL);
+            case COMMITTEE -> List.of();
             case BLOB_TRANSFER -> List.of(frame.getBlobTransfer().hasChunk() ? BLOB_CHUNK : BLOB_REQUEST);
             case BLOB_COMMAND -> List.of(frame.getBlobCommand().hasStore() ? BLOB_STORE : BLOB_DELETION);
             case BLOB_REPORT -> List.of(frame.getBlobReport().hasStoreResult() ? BLOB_STORE_RESULT : BLOB_DELETION);

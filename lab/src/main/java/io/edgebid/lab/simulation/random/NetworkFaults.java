@@ -21,8 +21,10 @@ import io.edgebid.lab.simulation.SimulatedCity;
 import io.edgebid.lab.simulation.SimulatedNode;
 import io.edgebid.lab.simulation.SimulationListener;
 import io.edgebid.lab.simulation.Transmission;
+import io.edgebid.node.replication.GroupSize;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -147,16 +149,15 @@ final class NetworkFaults implements SimulationListener {
         return List.of(site);
     }
 
-    /** Cuts off {@code node} and some others of its site, most often the two voters that can keep a quorum. */
+    /** Cuts off {@code node} and some others of its site, most often just enough voters for a quorum. */
     void splitSiteRandomly(SimulatedNode node, long durationNanos) {
         List<SimulatedNode> nodes = city.listNodes(node.getId().site());
-        List<SimulatedNode> voters =
-                nodes.stream().filter(other -> other.getStatus().voter()).toList();
-        int omittedIndex = random.nextInt(Site.VOTER_COUNT);
-        List<SimulatedNode> side = voters.size() == Site.VOTER_COUNT && random.nextBoolean()
-                ? voters.stream()
-                        .filter(voter -> !voter.equals(voters.get(omittedIndex)))
-                        .toList()
+        List<SimulatedNode> voters = new ArrayList<>(
+                nodes.stream().filter(other -> other.getStatus().voter()).toList());
+        Collections.shuffle(voters, random);
+        GroupSize size = GroupSize.forNodeCount(nodes.size());
+        List<SimulatedNode> side = voters.size() == size.getVoterCount() && random.nextBoolean()
+                ? voters.subList(0, size.getCommitQuorum())
                 : nodes.stream()
                         .filter(other -> other.equals(node) || random.nextInt(3) == 0)
                         .toList();

@@ -3,12 +3,12 @@ package io.edgebid.lab.simulation.random;
 import static io.edgebid.lab.simulation.random.Draws.drawElement;
 
 import io.edgebid.core.model.NodeId;
-import io.edgebid.core.model.Site;
 import io.edgebid.lab.emulation.Slowdown;
 import io.edgebid.lab.scenario.WorkloadEvent;
 import io.edgebid.lab.scenario.WorkloadEvent.DiskState;
 import io.edgebid.lab.simulation.SimulatedCity;
 import io.edgebid.lab.simulation.SimulatedNode;
+import io.edgebid.node.replication.GroupSize;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -117,6 +117,7 @@ final class ProcessFaults {
         List<SimulatedNode> nodes = city.listNodes(site);
         return nodes.stream()
                         .allMatch(node -> isHealthy(node) && node.getStatus().ready())
-                && nodes.stream().filter(node -> node.getStatus().voter()).count() == Site.VOTER_COUNT;
+                && nodes.stream().filter(node -> node.getStatus().voter()).count()
+                        == GroupSize.forNodeCount(nodes.size()).getVoterCount();
     }
 }

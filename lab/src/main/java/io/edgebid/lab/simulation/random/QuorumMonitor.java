@@ -1,6 +1,5 @@
 package io.edgebid.lab.simulation.random;
 
-import io.edgebid.core.model.Site;
 import io.edgebid.core.model.Timing;
 import io.edgebid.lab.record.RunMetadata.QuorumOutage;
 import io.edgebid.lab.simulation.SimulatedCity;
@@ -10,12 +9,13 @@ import io.edgebid.lab.simulation.Transmission;
 import io.edgebid.node.proto.Member;
 import io.edgebid.node.proto.RaftEntry;
 import io.edgebid.node.proto.RaftPacket;
+import io.edgebid.node.replication.GroupSize;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 
 /**
- * Observes when faults leave a site without a majority of healthy voters. The checker cannot infer that from the
+ * Observes when faults leave a site without a quorum of healthy voters. The checker cannot infer that from the
  * history once faults overlap with membership changes.
  */
 final class QuorumMonitor implements SimulationListener {
@@ -124,7 +124,7 @@ final class QuorumMonitor implements SimulationListener {
                                         && isMember.test(node.getId().index())
                                         && node.getStatus().voter())
                                 .count()
-                        > Site.VOTER_COUNT / 2;
+                        >= GroupSize.forNodeCount(nodes.size()).getCommitQuorum();
     }
 
     private boolean isNetworkReliable() {

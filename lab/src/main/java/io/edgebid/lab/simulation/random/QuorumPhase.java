@@ -3,7 +3,6 @@ package io.edgebid.lab.simulation.random;
 import static io.edgebid.lab.simulation.random.Draws.drawElement;
 import static io.edgebid.lab.simulation.random.Draws.drawLogUniform;
 
-import io.edgebid.core.model.Committees;
 import io.edgebid.core.model.Directory;
 import io.edgebid.core.model.Machine;
 import io.edgebid.core.model.Site;
@@ -20,6 +19,7 @@ import io.edgebid.lab.scenario.City.CityLink;
 import io.edgebid.lab.scenario.WorkloadEvent.DiskState;
 import io.edgebid.lab.simulation.SimulatedCity;
 import io.edgebid.lab.simulation.SimulatedNode;
+import io.edgebid.node.replication.GroupSize;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -29,8 +29,8 @@ import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 
 /**
- * Continues a run that has passed with faults inside one site that has a committee. The site's own tasks must outlive its
- * quorum, and must still restart promptly when most of its machines fail.
+ * Continues a run that has passed with faults inside one site of five or six voters. Its tasks must outlive any two
+ * machines, and must restart promptly when all but a quorum fail.
  */
 final class QuorumPhase {
     private static final long SETTLING_TIMEOUT_NANOS = Timing.fromMillis(120_000);
@@ -63,7 +63,7 @@ final class QuorumPhase {
 
     static List<Site> listEligibleSites(SimulatedCity city) {
         return city.getDirectory().getSites().stream()
-                .filter(site -> site.listNodes().size() >= Committees.MIN_NODE_COUNT)
+                .filter(site -> GroupSize.forNodeCount(site.listNodes().size()) != GroupSize.THREE)
                 .toList();
     }
 
@@ -105,26 +105,22 @@ final class QuorumPhase {
         });
     }
 
-    /** The gap lets the third voter get every entry. A forced recovery keeps no promise about those that it loses. */
+    /** The gaps let a survivor get every entry. A forced recovery keeps no promise about those that it loses. */
     private List<String> recoverByForce() {
-        List<SimulatedNode> voters = drawVoters(2);
-        return findInterruptions(voters, () -> {
-            for (SimulatedNode voter : voters) {
-                processes.stopNode(voter, drawStop(), Timing.fromMillis(25_000));
-                advanceMillis(random.nextInt(1000, 4000));
-            }
-            advanceMillis(drawLogUniform(random, 1, 8000));
-            drawElement(
-                            random,
-                            nodes.stream()
-                                    .filter(node -> !voters.contains(node))
-                                    .toList())
-                    .forceRecovery(result -> coverage.recordIf(result.recovered(), Coverage.Situation.FORCED_RECOVERY));
-            advanceMillis(25_000);
-        });
+        List<SimulatedNode> voters = drawVoters(getSize().getFailureTolerance() + 1);
+        for (SimulatedNode voter : voters) {
+            processes.stopNode(voter, drawStop(), Timing.fromMillis(25_000));
+            advanceMillis(random.nextInt(1000, 2000));
+        }
+        advanceMillis(drawLogUniform(random, 1, 8000));
+        drawElement(
+                        random,
+                        nodes.stream().filter(node -> !voters.contains(node)).toList())
+                .forceRecovery(result -> coverage.recordIf(result.recovered(), Coverage.Situation.FORCED_RECOVERY));
+        advanceMillis(33_000);
+        return List.of();
     }
 
-    /** They keep their quorum, and must not restart what the others keep running. */
     private List<String> cutOffTwoVoters() {
         List<SimulatedNode> voters = drawVoters(2);
         return findInterruptions(voters, () -> {
@@ -134,12 +130,11 @@ final class QuorumPhase {
         });
     }
 
-    /** Leaves two voters and any third node. */
+    /** Leaves only a quorum of voters. */
     private List<String> failMostNodes() {
-        List<SimulatedNode> survivors = new ArrayList<>(drawVoters(2));
+        List<SimulatedNode> survivors = drawVoters(getSize().getCommitQuorum());
         List<SimulatedNode> failed = new ArrayList<>(nodes);
         failed.removeAll(survivors);
-        survivors.add(failed.remove(random.nextInt(failed.size())));
         RunIndex before = new RunIndex(city.createRecord(List.of()));
         List<Execution> running = listExecutions(execution -> execution.task().startsWith(TASK_PREFIX)
                 && execution.stopReason() == null
@@ -149,7 +144,7 @@ final class QuorumPhase {
         long startUs = city.getEvents().getNowUs();
         failed.forEach(node -> processes.stopNode(node, drawStop(), Timing.fromMillis(6000)));
         advanceMillis(6000);
-        coverage.recordIf(hasRoom, Coverage.Situation.RESTART_WITHOUT_MAJORITY);
+        coverage.recordIf(hasRoom, Coverage.Situation.RESTART_WITH_BARE_QUORUM);
         RunIndex run = new RunIndex(city.createRecord(List.of()));
         return running.stream()
                 .filter(lost -> hasRoom && isOn(lost, failed) && !run.hasLargeCheckpoint(lost.task()))
@@ -195,7 +190,7 @@ final class QuorumPhase {
                 .toList()));
         coverage.recordIf(true, Coverage.Situation.MACHINE_REMOVED);
         List<String> failures = new ArrayList<>(waitUntilWhole());
-        if (failures.isEmpty() && nodes.size() >= Committees.MIN_NODE_COUNT) {
+        if (failures.isEmpty() && getSize() != GroupSize.THREE) {
             failures.addAll(cutOffTwoVoters());
         }
         replaceDirectories(city.getDirectory());
@@ -224,7 +219,7 @@ final class QuorumPhase {
                         && execution.stopUs() > startUs
                         && !isOn(execution, failed))
                 .stream()
-                .map(execution -> "stopped_without_quorum: %s, after the faults of %s from %d us"
+                .map(execution -> "stopped_by_two_failures:  %s, after the faults of %s from %d us"
                         .formatted(
                                 execution,
                                 failed.stream().map(SimulatedNode::getId).toList(),
@@ -236,11 +231,11 @@ final class QuorumPhase {
         boolean whole = city.getEvents()
                 .runUntil(
                         () -> nodes.stream().allMatch(node -> node.getStatus().ready())
-                                && listVoters().size() == Site.VOTER_COUNT,
+                                && listVoters().size() == getSize().getVoterCount(),
                         SETTLING_TIMEOUT_NANOS);
-        // A restarted node joins the committee once the previous one is retired, which takes up to a lease.
+        // The tasks of a restarted node start again once its previous lease is over.
         advanceMillis(5000);
-        return whole && listVoters().size() == Site.VOTER_COUNT
+        return whole && listVoters().size() == getSize().getVoterCount()
                 ? List.of()
                 : List.of("site_not_whole: site " + site.id() + " lacks a ready node or a voter");
     }
@@ -277,6 +272,10 @@ final class QuorumPhase {
 
     private static boolean isOn(Execution execution, List<SimulatedNode> candidates) {
         return candidates.stream().anyMatch(node -> node.getId().index() == execution.machine());
+    }
+
+    private GroupSize getSize() {
+        return GroupSize.forNodeCount(nodes.size());
     }
 
     private List<SimulatedNode> listVoters() {

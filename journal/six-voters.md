@@ -1,0 +1,82 @@
+# Six voters, five voters, and racks
+
+## Problem
+
+A site of 40 machines depended on three of them, which were its first three and so often in one rack. On real processes, a site of ten answered nothing with
+eight machines healthy. After a power cut, one voter that did not boot kept all of its tasks down until an operator came.
+
+The second case is not Raft's limit. One disk may be stale, so a recovery must share **two** disks with every commit quorum:
+
+| Voters | Commit | Recovery | May fail at once | May stay down after a power cut | Verdict |
+|---|---|---|---|---|---|
+| 3 | 2 | 3 | 1 | 0 | For sites of up to four nodes |
+| 5 | 3 | 4 | 2 | 1 | For sites of five. A rack with two of them that does not boot blocks the site |
+| **6** | **4** | **4** | **2** | **2** | Two in each of three racks survive any rack |
+| 7 | 4 | 5 | 3 | 2 | More cost, and no better after a power cut |
+
+## The rules
+
+The invariant is that every log which compares as newer than a committed entry contains it.
+
+1. A group's size is part of its id. Its commit quorum stays the same while a replacement leaves it a voter short. [Vacancies](raft-library.md#choosing-again-for-six-voters-and-a-pipelined-log) make MicroRaft keep it.
+2. A founder is a voter in its log's latest membership, and needs four of that membership's nodes to accept its fence. At most one of their disks is empty or copied.
+   If its log lacked a committed entry, the first such entry was committed under that membership or an adjacent one. Two of the four have it, and one of those is not stale.
+3. It then asks each of them again, and founds only if the same incarnations answer. Otherwise a node could accept, lose its disk, and help an older group to commit.
+4. The new group keeps the membership. An absent voter gets incarnation 0, which no process has, and is replaced as usual.
+5. A resize is an entry that names the new voters, followed by a recovery. A founder with that entry needs the quorums of both sizes, and founds the new size only if it knows that the entry has committed.
+   Each acceptor stores that knowledge with the fence, so once a group of the new size may exist, no group of the old size is founded.
+6. A forced recovery or a restore founds a group of three, which can start from one node, and which then grows by rule 5.
+
+A model of rules 1 to 5 for six voters was searched exhaustively before they were built. It is not in this repository, and does not cover what follows.
+
+## What the fault test added
+
+`SiteLogFaultTest` draws sites of five to eight nodes in up to three racks, and in a second mode changes the number of nodes just before each round of faults. No seed lost an entry. These failed to recover:
+
+| Seeds | Cause | Change |
+|---|---|---|
+| 1 of the first 100 | Two voters had been absent at a resize, and never had a log. With one emptied disk, three of five counted as empty | A voter without an incarnation has acknowledged nothing, so its disk is trusted |
+| 3 of 500 | Five voters, one machine deleted, and a crash while another was being replaced. The recovery needed all four remaining voters | It needs all but one of the nodes that can be in a quorum: the voters, the learner, and the removed voter unless its removal is known to have committed |
+
+Reasoning found two more cases:
+
+- An emptied disk that has accepted a fence looked like that of a new voter. With three voters that is harmless, since every fence needs all of them. With six, two emptied disks could pass
+  in a second attempt. A node now stores the epoch of its disk's first fence, and a disk without a log is trusted only if that is no later than the founder's group.
+- A group that lacks a voter could not take back a restarted one, except by making its node two voters. It now removes the old incarnation first, which for a moment leaves exactly a quorum.
+
+## Elections
+
+Two followers that notice a failure together settle it: the better one answers the other's pre-vote with its own. Of five, one can collect four pre-votes without hearing the best, and the vote splits.
+Each now waits 10 ms for every follower with a lower index. Of 150 failovers after a closed connection, on virtual time:
+
+| | Under 7 ms | Slowest |
+|---|---|---|
+| All at once | 97 | 335 ms |
+| By rank | 147 | 127 ms |
+
+After a silent failure the followers' timers already differ: the median is 280 ms, and the slowest of 150 took 448.
+
+## Racks
+
+The first voters are chosen one by one from the rack that has the fewest. A replacement prefers the restarted voter, and then such a rack. While one rack's failure would end the quorum, and a standby
+is in a rack with at least two voters fewer, the leader replaces a follower by it. This applies to three voters too, which then survive any rack if there are three.
+
+## What else counted on three
+
+| Part | Change |
+|---|---|
+| A large checkpoint was durable on two disks | On three of five or six: one more than may fail |
+| A shutdown took a majority of the listed voters for a quorum | It uses the group's quorum, which is larger while six are a voter short |
+| Each voter connected to every voter of each peer site: 9 connections for a pair of sites, which would be 36 | Each leader connects to every voter of the other site, which makes 11. One failover still waits for no handshake. Two groups of three keep their 9 |
+| The laboratory's checker excused a site once two voters had failed | It needs three at a site of five or more, and no longer accepts a lease expiry beside two failures |
+
+A new test of three shutdowns, the last 250 ms late, found a race that three voters had too. A voter that was waiting to exit took a new leader's first notice as its permission, although that
+notice precedes the workers' reports. The other machines' tasks were then killed without their final states. The first notice of a term now permits nothing.
+
+## The fallback committee is gone
+
+It kept a site's own tasks running after two failures had ended the quorum ([its design](fallback-leases.md)). Two failures no longer end it, so the same promise now also covers guests and answers.
+What is lost is a site whose quorum fails while its machines stay up, as when three voters' disks stall. Its tasks stop after 3 s.
+
+A rolling upgrade still needs a remnant. Members of release 0.5.0 that are cut off renew each other's leases, so a new leader that ignored the ledger's committee would run their tasks twice.
+`CommitteeRetirement` ends that committee, and a new node answers an old leader's announcements, without which that leader could never restart a crashed machine's tasks. Both can go with release 0.5.0 as a peer.
