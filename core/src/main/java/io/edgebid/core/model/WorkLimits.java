@@ -20,8 +20,8 @@ public final class WorkLimits {
     /** Enough negotiations to saturate a leader, so admitting or tracking more would gain nothing. */
     public static final int MAX_OPEN_REQUEST_COUNT = 1024;
 
-    /** With this many open moves or evictions, a site starts none that can wait. Those thus pause during a burst. */
-    public static final int MAX_BACKGROUND_MOVE_COUNT = 32;
+    /** A host begins with this many moves that can wait. An origin starts none while it has as many others open. */
+    public static final int MIN_BACKGROUND_MOVE_COUNT = 32;
 
     private WorkLimits() {}
 }

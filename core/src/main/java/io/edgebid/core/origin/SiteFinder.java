@@ -46,6 +46,7 @@ public final class SiteFinder {
     private final ForwardingUplink forwarding;
     private final List<SiteSearch> unplacedSearches = new ArrayList<>();
     private int searchCount;
+    private int backgroundSearchCount;
 
     SiteFinder(
             LeaderContext context,
@@ -62,12 +63,18 @@ public final class SiteFinder {
         this.forwarding = forwarding;
     }
 
-    public int getSearchCount() {
-        return searchCount;
+    public int getForegroundSearchCount() {
+        return searchCount - backgroundSearchCount;
+    }
+
+    /** Returns how many open searches are for moves that {@linkplain Demand#isBackground can wait}. */
+    public int getBackgroundSearchCount() {
+        return backgroundSearchCount;
     }
 
     void startSearch(SiteSearch open) {
         Request request = open.search.request();
+        backgroundSearchCount += isBackground(open) ? 1 : 0;
         if (++searchCount > MAX_SEARCH_COUNT) {
             refuse(open, RefusalReason.REFUSAL_REASON_OVERLOADED);
         } else if (request == null) {
@@ -85,6 +92,11 @@ public final class SiteFinder {
     void closeSearch(SiteSearch open) {
         open.closed = true;
         searchCount--;
+        backgroundSearchCount -= isBackground(open) ? 1 : 0;
+    }
+
+    private static boolean isBackground(SiteSearch open) {
+        return open.search.request() == null && Demand.isBackground(open.search.goal().cause());
     }
 
     /** Lists why each site that was asked, this one first, cannot take the task. */

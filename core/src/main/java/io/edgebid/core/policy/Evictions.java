@@ -55,6 +55,16 @@ public final class Evictions {
     private final Map<Long, Notice> noticesByHoldId = new HashMap<>();
     private final Map<FailureKey, Failure> failures = new LinkedHashMap<>();
 
+    /**
+     * How many evictions may be open. It doubles in each round that succeeds and falls with each refusal, so that a site
+     * sheds quickly into free room, and troubles a full city little (journal/automatic-move-rate.md).
+     */
+    private int backgroundWindow = WorkLimits.MIN_BACKGROUND_MOVE_COUNT;
+
+    private long lastEvictionNanos = Timing.NEVER;
+    /** The open evictions that were overdue at the latest tick. */
+    private int overdueCount;
+
     public Evictions(LeaderContext context, PeerTable peers, MoveScheduler scheduler, ExecutionSupervisor supervisor) {
         this.context = context;
         this.peers = peers;
@@ -80,6 +90,7 @@ public final class Evictions {
             OpenEviction open = openByHoldId.remove(reservation.getHoldId());
             if (open != null) {
                 failures.remove(new FailureKey(reservation.getHoldId(), open.cause()));
+                resizeWindow(1);
             }
         }
     }
@@ -93,12 +104,18 @@ public final class Evictions {
                             && !isLeaving(reservation));
         });
         failures.keySet().removeIf(key -> reservations.findByHoldId(key.holdId()) == null);
+        int openCount = openByHoldId.size();
         openByHoldId.keySet().removeIf(holdId -> reservations.findByHoldId(holdId) == null);
+        resizeWindow(openCount - openByHoldId.size());
         new LinkedHashMap<>(openByHoldId).forEach((holdId, open) -> {
             if (isOverdue(open) && !isLeaving(requireNonNull(reservations.findByHoldId(holdId)))) {
                 recordFailure(holdId, RefusalReason.REFUSAL_REASON_SITE_UNREACHABLE);
             }
         });
+        overdueCount = (int) openByHoldId.values().stream().filter(this::isOverdue).count();
+        if (context.getAge(lastEvictionNanos) > Timing.BURST_DURATION) {
+            backgroundWindow = WorkLimits.MIN_BACKGROUND_MOVE_COUNT;
+        }
     }
 
     /** {@code leaving} are the tasks that the choice can count on to leave anyway. */
@@ -112,6 +129,7 @@ public final class Evictions {
 
     /** The task stops by {@code cutoverNanos} if it has a winner, also one that is preparing it already. */
     void evict(Reservation reservation, MoveCause cause, long cutoverNanos) {
+        lastEvictionNanos = context.getNowNanos();
         openByHoldId.put(reservation.getHoldId(), new OpenEviction(cause, context.getNowNanos()));
         context.send(
                 reservation.getOrigin(),
@@ -161,11 +179,7 @@ public final class Evictions {
 
     /** The limit is on negotiations, so a task that is slow to stop does not count. */
     boolean canStartBackground() {
-        return openByHoldId.values().stream()
-                        .filter(open -> !isOverdue(open))
-                        .limit(WorkLimits.MAX_BACKGROUND_MOVE_COUNT)
-                        .count()
-                < WorkLimits.MAX_BACKGROUND_MOVE_COUNT;
+        return openByHoldId.size() - overdueCount < backgroundWindow;
     }
 
     /** Returns why the latest eviction of the task for this cause failed, or null if none did. */
@@ -212,6 +226,11 @@ public final class Evictions {
         return context.getNowNanos() + Cutovers.getDefaultMaxPreparation(cause);
     }
 
+    private void resizeWindow(int change) {
+        backgroundWindow = Math.clamp(
+                backgroundWindow + change, WorkLimits.MIN_BACKGROUND_MOVE_COUNT, WorkLimits.MAX_OPEN_REQUEST_COUNT);
+    }
+
     private boolean isOverdue(OpenEviction open) {
         return context.getAge(open.sentNanos()) > Timing.REQUEST_TIMEOUT;
     }
@@ -219,6 +238,7 @@ public final class Evictions {
     private void recordFailure(long holdId, RefusalReason reason) {
         OpenEviction open = openByHoldId.remove(holdId);
         if (open != null) {
+            resizeWindow(-1);
             failures.compute(
                     new FailureKey(holdId, open.cause()),
                     (_, previous) -> new Failure(

@@ -15,6 +15,7 @@ import io.edgebid.core.negotiation.CapacityPolicy;
 import io.edgebid.core.negotiation.Demand;
 import io.edgebid.core.origin.Origin;
 import io.edgebid.core.origin.Placements;
+import io.edgebid.core.origin.SiteFinder;
 import io.edgebid.core.peer.PeerTable;
 import io.edgebid.core.proto.Eviction;
 import io.edgebid.core.proto.EvictionRefusal;
@@ -62,6 +63,11 @@ public final class MoveScheduler {
 
     /** What each open background move away from this site will add to its uplink. */
     private final Map<String, Integer> addedUplinkMbpsByTaskId = new HashMap<>();
+
+    /** Their sum at {@link #uplinkSumNanos}, since one scan asks about every task of the site. */
+    private int addedUplinkSumMbps;
+
+    private long uplinkSumNanos = Timing.NEVER;
 
     public MoveScheduler(
             LeaderContext context,
@@ -112,6 +118,7 @@ public final class MoveScheduler {
         origin.applyPolicy(task, new Input.Evicted(cause, context.getNowNanos() + timeoutNanos), refuse);
         if (computeAddedUplinkMbps(task, cause) > 0) {
             addedUplinkMbpsByTaskId.put(task.getSpec().getId(), computeAddedUplinkMbps(task, cause));
+            uplinkSumNanos = Timing.NEVER;
         }
     }
 
@@ -130,7 +137,7 @@ public final class MoveScheduler {
                 .map(task -> task.getSpec().getId())
                 .filter(taskId -> !origin.isSearching(taskId))
                 .forEachOrdered(taskId -> {
-                    if (origin.getSiteFinder().getSearchCount() >= MAX_MOVE_COUNT) {
+                    if (origin.getSiteFinder().getForegroundSearchCount() >= MAX_MOVE_COUNT) {
                         queuedNanos.put(taskId, queuedNanosByTaskId.getOrDefault(taskId, context.getNowNanos()));
                     } else {
                         giveTurn(requireNonNull(tasks.findById(taskId)));
@@ -206,10 +213,17 @@ public final class MoveScheduler {
         if (!fitsForwarding(task, cause)) {
             return RefusalReason.REFUSAL_REASON_NO_FORWARDING_UPLINK;
         }
-        return origin.getSiteFinder().getSearchCount() - retryingTaskIds.size()
-                        < (Demand.isBackground(cause) ? WorkLimits.MAX_BACKGROUND_MOVE_COUNT : MAX_MOVE_COUNT)
-                ? null
-                : RefusalReason.REFUSAL_REASON_OVERLOADED;
+        return canStartSearch(cause) ? null : RefusalReason.REFUSAL_REASON_OVERLOADED;
+    }
+
+    /** Background moves pause during a burst, and never keep another move from starting. */
+    private boolean canStartSearch(MoveCause cause) {
+        SiteFinder finder = origin.getSiteFinder();
+        int foregroundCount = finder.getForegroundSearchCount() - retryingTaskIds.size();
+        return Demand.isBackground(cause)
+                ? foregroundCount < WorkLimits.MIN_BACKGROUND_MOVE_COUNT
+                        && finder.getBackgroundSearchCount() < WorkLimits.MAX_OPEN_REQUEST_COUNT
+                : foregroundCount < MAX_MOVE_COUNT;
     }
 
     /** Returns whether the move keeps this site's uplink under its high watermark, as a background move must. */
@@ -219,9 +233,12 @@ public final class MoveScheduler {
         if (addedMbps <= 0 || highWatermark == null) {
             return true;
         }
-        addedUplinkMbpsByTaskId.keySet().removeIf(taskId -> !origin.isSearching(taskId));
-        return addedUplinkMbpsByTaskId.values().stream().reduce(addedMbps, Integer::sum)
-                <= capacity.getRoomUnder(highWatermark).uplinkMbps();
+        if (uplinkSumNanos != context.getNowNanos()) {
+            uplinkSumNanos = context.getNowNanos();
+            addedUplinkMbpsByTaskId.keySet().removeIf(taskId -> !origin.isSearching(taskId));
+            addedUplinkSumMbps = addedUplinkMbpsByTaskId.values().stream().reduce(0, Integer::sum);
+        }
+        return addedUplinkSumMbps + addedMbps <= capacity.getRoomUnder(highWatermark).uplinkMbps();
     }
 
     private int computeAddedUplinkMbps(TaskRecord task, MoveCause cause) {

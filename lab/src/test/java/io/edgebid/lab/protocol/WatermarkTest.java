@@ -12,6 +12,8 @@ import io.edgebid.core.proto.MoveCause;
 import io.edgebid.core.proto.SiteMessage;
 import io.edgebid.core.proto.SubmitTask;
 import io.edgebid.lab.check.Execution;
+import io.edgebid.lab.scenario.City.CitySite;
+import io.edgebid.lab.scenario.City.MachineGroup;
 import io.edgebid.lab.scenario.WorkloadEvent.DiskState;
 import io.edgebid.lab.simulation.CityFixture;
 import java.util.List;
@@ -59,8 +61,45 @@ class WatermarkTest extends AbstractProtocolTest {
         city.submitTask(ORIGIN, createTask("second-peak").setPriority(9));
         city.advanceMillis(3000);
 
-        // At most 32 evictions are open at once, so the last 5 start between the watermarks.
+        // Only 32 evictions are open at first, so the last 5 start between the watermarks.
         assertThat(city.getSite(ORIGIN).getCommitted().getAcceleratorSlots()).isEqualTo(60);
+    }
+
+    @Test
+    void shedsAThousandTasksInAFewRounds() {
+        overloadLargeOrigin();
+
+        city.advanceMillis(1500);
+
+        assertThat(city.getSite(ORIGIN).getCommitted().getAcceleratorSlots()).isEqualTo(150);
+    }
+
+    @Test
+    void opensFewEvictionsWhileNoneSucceeds() {
+        overloadLargeOrigin();
+        CityFixture.FrameCapture announcements = city.interceptFrames(hasMessage(SiteMessage::hasAnnouncement));
+
+        city.advanceMillis(1000);
+
+        assertThat(announcements.listMessages().stream()
+                        .filter(SiteMessage::hasAnnouncement)
+                        .map(message -> message.getAnnouncement().getSpec().getId())
+                        .distinct())
+                .hasSize(32);
+        announcements.stopCapture();
+    }
+
+    private void overloadLargeOrigin() {
+        city = CityFixture.builder()
+                .addSite(CitySite.of(ORIGIN, null, 1000, List.of(new MachineGroup(3, 500, 16_384))).withPolicy(new SitePolicy(0.8, 0.1, null, null, null, null, 0.0)))
+                .addSite(HOST, 3, 1000)
+                .startCity();
+        awaitAnswers(createIds(TASK, 1200).stream()
+                .map(id -> city.startSubmit(ORIGIN, createTask(id).setMemoryMib(0).setUplinkMbps(0)))
+                .toList()).forEach(answer -> assertPlaced(answer, ORIGIN));
+        city.submitTask(HOST, createTask("resident"));
+        city.advanceMillis(2000);
+        city.submitTask(ORIGIN, createTask("peak").setPriority(9));
     }
 
     @Test

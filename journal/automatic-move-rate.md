@@ -1,0 +1,13 @@
+# The rate of automatic moves
+
+## Problem
+
+A site that was 5,000 tasks over its watermark needed 17.6 s to shed them, where a requested shed takes well under a second. It opened 32 evictions at each scan of its tasks, and its origin took 32 at a time.
+
+| Option | Verdict |
+|---|---|
+| A fixed limit of 1,024 | In a full city, every site over its watermark would repeat 32 times as many hopeless negotiations |
+| The origin's admission queue, at the lowest priority | It would bound an origin's work, but not what a host asks of all origins together |
+| **A window at the host: 32, one more for each success and one fewer for each refusal** | Chosen. It reaches 1,024 in five scans, and only where there is room |
+
+An origin still starts no such move while it has 32 others open, so they pause during a burst. They no longer count against the limit of recoveries, which 1,024 of them would fill.
