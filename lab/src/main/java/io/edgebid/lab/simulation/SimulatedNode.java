@@ -105,6 +105,12 @@ public final class SimulatedNode {
         process.loop.setPaused(true);
     }
 
+    /** Pauses the process for a time that its event loop counts as its own work. The caller resumes it. */
+    public void pauseForWork(long durationNanos) {
+        pause();
+        process.loop.addProcessorNanos(durationNanos);
+    }
+
     /** Pauses the machine as a hypervisor does that also stops its monotonic clock. */
     public void pauseWithClock(long durationNanos) {
         reportEvent("pause with a stopped clock for " + Timing.toMillis(durationNanos) + " ms");

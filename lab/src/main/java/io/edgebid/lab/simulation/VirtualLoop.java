@@ -36,6 +36,7 @@ final class VirtualLoop implements EventLoop {
     private boolean paused;
     private boolean throttled;
     private long stoppedClockNanos;
+    private long processorNanos;
     private long killNanos = Long.MAX_VALUE;
 
     VirtualLoop(EventQueue events, RandomGenerator random, Consumer<Throwable> errorHandler) {
@@ -51,6 +52,15 @@ final class VirtualLoop implements EventLoop {
     @Override
     public long nanoTime() {
         return clockOriginNanos + (long) ((getVirtualNanos() - startNanos - stoppedClockNanos) * clockRate);
+    }
+
+    @Override
+    public long getProcessorNanos() {
+        return processorNanos;
+    }
+
+    void addProcessorNanos(long durationNanos) {
+        processorNanos += durationNanos;
     }
 
     /** Converts a reading of {@link #nanoTime} to virtual time. */

@@ -128,7 +128,7 @@ class OverloadTest extends AbstractProtocolTest {
 
         SimulatedNode leader = city.getLeader(ORIGIN);
         for (int index = 0; index < 30; index++) {
-            leader.pause();
+            leader.pauseForWork(Timing.fromMillis(47));
             city.advanceMillis(47);
             leader.resume();
             city.advanceMillis(5);

@@ -3,6 +3,7 @@ package io.edgebid.lab.protocol;
 import static io.edgebid.lab.simulation.CityFixture.createTask;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.edgebid.core.model.Timing;
 import io.edgebid.core.proto.Answer;
 import io.edgebid.core.proto.RefusalReason;
 import io.edgebid.core.proto.SiteMessage;
@@ -114,12 +115,12 @@ class SaturatedOriginTest extends AbstractProtocolTest {
                 .count();
     }
 
-    /** A saturated leader runs for 1 ms in every 40. */
+    /** A saturated leader takes inputs for 1 ms in every 40. */
     private void runLeader(int durationMillis, boolean saturated) {
         SimulatedNode leader = city.getLeader(ORIGIN);
         for (int elapsedMillis = 0; elapsedMillis < durationMillis; elapsedMillis += 40) {
             if (saturated) {
-                leader.pause();
+                leader.pauseForWork(Timing.fromMillis(39));
             }
             city.advanceMillis(39);
             if (saturated) {

@@ -8,6 +8,11 @@ public interface EventLoop {
     /** Returns nanoseconds since an arbitrary moment before the node started: never negative, below 2^61. */
     long nanoTime();
 
+    /** Returns the processor time that the loop has used. Called on the loop. The default suits one whose tasks take none. */
+    default long getProcessorNanos() {
+        return 0;
+    }
+
     /** Runs {@code task} after those already queued, never inside this call. Callable from any thread. */
     void execute(Runnable task);
 

@@ -24,6 +24,7 @@ import io.edgebid.core.proto.Frame;
 import io.edgebid.core.proto.RelayedEnvelope;
 import io.edgebid.core.proto.RequestClass;
 import io.edgebid.core.proto.SiteMessage;
+import io.edgebid.core.proto.WorkerReport;
 import io.edgebid.core.worker.TaskExecutor;
 import io.edgebid.core.worker.Worker;
 import io.edgebid.node.blob.BlobService;
@@ -69,6 +70,7 @@ public final class Node implements NodeService, PausableNode, FrameReceiver {
     private final NodeLifecycle lifecycle;
     private final SchedulingDelay schedulingDelay = new SchedulingDelay();
     private final UplinkMonitor uplink;
+    private final SlowLeaderMonitor slowLeaderMonitor;
     private Directory directory;
     private @Nullable LeaderRuntime leadership;
     private MoveDurationListener moveDurationListener = MoveDurationListener.NONE;
@@ -87,13 +89,7 @@ public final class Node implements NodeService, PausableNode, FrameReceiver {
         this.incarnation = platform.random().nextLong();
         this.blobs = new BlobService(settings.id(), loop, platform.disk(), this::send, new BlobOwner());
         this.executionFile = new ExecutionFile(loop, platform.disk());
-        this.worker = new Worker(
-                incarnation,
-                executor,
-                blobs,
-                executionFile,
-                observer,
-                report -> sendToLeader(Frame.newBuilder().setWorkerReport(report)));
+        this.worker = new Worker(incarnation, executor, blobs, executionFile, observer, this::sendWorkerReport);
         worker.setMachines(site.machines(), settings.id().index());
         this.startNanos = loop.nanoTime();
         this.forwarder = new RequestForwarder(
@@ -104,6 +100,7 @@ public final class Node implements NodeService, PausableNode, FrameReceiver {
         this.replica = new LedgerReplica(site, loop, observer, this::startLeading, this::stopLeading);
         this.log = new SiteLog(settings.id(), site, platform, replica, settings.snapshotInterval());
         this.uplink = new UplinkMonitor(loop, log::offerLeadership);
+        this.slowLeaderMonitor = new SlowLeaderMonitor(loop, () -> !isStopped() && log.isVoter(), log::offerLeadership);
         this.lifecycle = new NodeLifecycle(loop, log, worker, forwarder, leaders);
     }
 
@@ -234,9 +231,7 @@ public final class Node implements NodeService, PausableNode, FrameReceiver {
                 LeaderClock.findSentNanos(frame.getRequest(), incarnation, Math.min(arrivalNanos, nowNanos))
                         .ifPresent(sentNanos -> deliverIfLeading(
                                 controller -> controller.handleRequest(sender.index(), frame.getRequest(), sentNanos)));
-            case WORKER_REPORT ->
-                deliverIfLeading(
-                        controller -> controller.handleWorkerReport(sender.index(), frame.getWorkerReport(), nowNanos));
+            case WORKER_REPORT -> handleWorkerReport(sender.index(), frame.getWorkerReport(), nowNanos);
             case WORKER_COMMAND -> worker.handleCommand(frame.getWorkerCommand(), nowNanos);
             case REPLY -> forwarder.handleReply(frame.getReply(), nowNanos);
             case LEADER_NOTICE ->
@@ -254,6 +249,13 @@ public final class Node implements NodeService, PausableNode, FrameReceiver {
             case COMMITTEE -> handleCommitteeMessage(sender, frame.getCommittee(), nowNanos);
             case REPLICATION, BODY_NOT_SET -> {}
         }
+    }
+
+    private void handleWorkerReport(int node, WorkerReport report, long nowNanos) {
+        if (node != settings.id().index()) {
+            slowLeaderMonitor.recordReport(node, report);
+        }
+        deliverIfLeading(controller -> controller.handleWorkerReport(node, report, nowNanos));
     }
 
     private void handleCommitteeMessage(NodeId sender, CommitteeMessage message, long nowNanos) {
@@ -397,6 +399,10 @@ public final class Node implements NodeService, PausableNode, FrameReceiver {
         forwarder.handleLeaderChange(loop.nanoTime());
     }
 
+    private boolean isStopped() {
+        return lifecycle.isStopped();
+    }
+
     private Site getOwnSite() {
         return directory.getSite(settings.id().site());
     }
@@ -405,6 +411,7 @@ public final class Node implements NodeService, PausableNode, FrameReceiver {
         if (!lifecycle.isStopped()) {
             worker.step(loop.nanoTime());
             probeSilentLeader();
+            slowLeaderMonitor.startSampling();
             blobs.tick();
             long nowNanos = loop.nanoTime();
             long dueNanos = nowNanos + Timing.computeTickDelay(nowNanos);
@@ -440,6 +447,11 @@ public final class Node implements NodeService, PausableNode, FrameReceiver {
         if (leadership != null && !site.equals(settings.id().site()) && directory.containsSite(site)) {
             leadership.sendImmediately(site, message);
         }
+    }
+
+    private void sendWorkerReport(WorkerReport report) {
+        sendToLeader(Frame.newBuilder()
+                .setWorkerReport(report.toBuilder().setProcessorAvailable(slowLeaderMonitor.isProcessorAvailable())));
     }
 
     private void sendToLeader(Frame.Builder frame) {

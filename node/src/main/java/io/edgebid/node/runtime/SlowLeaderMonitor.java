@@ -1,0 +1,82 @@
+package io.edgebid.node.runtime;
+
+import io.edgebid.core.model.Timing;
+import io.edgebid.core.proto.WorkerReport;
+import io.edgebid.node.platform.EventLoop;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
+import java.util.function.IntConsumer;
+
+/**
+ * Notices that a voter waits for a processor while others of its site do not. Lateness that its own work explains does not
+ * count, since a successor would have the same work (journal/slow-machines.md).
+ */
+final class SlowLeaderMonitor {
+    /** Shares no factor with a tick or the period of a processor quota, so the samples fall on every phase of those. */
+    private static final long SAMPLE_INTERVAL = Timing.fromMillis(137);
+
+    /** Several times the lateness of a timer on a host with idle cores. */
+    private static final long MIN_STALL = Timing.fromMillis(10);
+
+    /** Of the last eight samples. A pause or a few collections stall fewer. */
+    private static final int MIN_STALL_COUNT = 4;
+
+    private final EventLoop loop;
+    private final BooleanSupplier isVoter;
+    private final IntConsumer onSlow;
+    /** When each node that is fit to lead last told this one, as its leader. */
+    private final Map<Integer, Long> reportNanosByNode = new TreeMap<>();
+
+    /** One bit for each sample, the latest lowest. */
+    private byte stalls;
+
+    private boolean sampling;
+
+    /** {@code onSlow} gets, in turn, each node that would lead better. */
+    SlowLeaderMonitor(EventLoop loop, BooleanSupplier isVoter, IntConsumer onSlow) {
+        this.loop = loop;
+        this.isVoter = isVoter;
+        this.onSlow = onSlow;
+    }
+
+    /** Samples for as long as this node votes, since that costs wake-ups. */
+    void startSampling() {
+        if (sampling || !isVoter.getAsBoolean()) {
+            return;
+        }
+        sampling = true;
+        long dueNanos = loop.nanoTime() + SAMPLE_INTERVAL;
+        long startProcessorNanos = loop.getProcessorNanos();
+        loop.schedule(SAMPLE_INTERVAL, () -> {
+            addSample(loop.nanoTime() - dueNanos - (loop.getProcessorNanos() - startProcessorNanos));
+            sampling = false;
+            startSampling();
+        });
+    }
+
+    boolean isProcessorAvailable() {
+        return sampling && stalls == 0;
+    }
+
+    void recordReport(int node, WorkerReport report) {
+        if (report.getProcessorAvailable()
+                && !(report.getDiskSlow() || report.getEvacuating() || report.getShuttingDown())) {
+            reportNanosByNode.put(node, loop.nanoTime());
+        } else {
+            reportNanosByNode.remove(node);
+        }
+    }
+
+    private void addSample(long stallNanos) {
+        stalls = (byte) (stalls << 1 | (stallNanos >= MIN_STALL ? 1 : 0));
+        if (Integer.bitCount(Byte.toUnsignedInt(stalls)) < MIN_STALL_COUNT) {
+            return;
+        }
+        reportNanosByNode.forEach((node, reportNanos) -> {
+            if (loop.nanoTime() - reportNanos < Timing.WORKER_HEARTBEAT_INTERVAL + Timing.REPLY_TIMEOUT) {
+                onSlow.accept(node);
+            }
+        });
+    }
+}
