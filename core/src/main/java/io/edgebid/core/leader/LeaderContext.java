@@ -247,7 +247,7 @@ public final class LeaderContext {
                                 .setPhase(PlacementPhase.PLACEMENT_PHASE_GONE)));
     }
 
-    /** Takes how long this leader's recent commits took. */
+    /** Takes how long this leader's recent commits took, or 0 if there were none. */
     public void setCommitLatencyNanos(long latencyNanos) {
         commitLatencyNanos = latencyNanos;
     }

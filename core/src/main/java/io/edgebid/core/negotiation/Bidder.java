@@ -6,8 +6,8 @@ import io.edgebid.core.ledger.Admission;
 import io.edgebid.core.ledger.AttemptKey;
 import io.edgebid.core.ledger.Capacity;
 import io.edgebid.core.ledger.ReservationTable;
+import io.edgebid.core.model.HoldCap;
 import io.edgebid.core.model.Readiness;
-import io.edgebid.core.model.Resources;
 import io.edgebid.core.model.Timing;
 import io.edgebid.core.model.WorkLimits;
 import io.edgebid.core.proto.Announcement;
@@ -31,12 +31,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Answers announcements. Every bid is backed by a durable hold on one machine, which expires unless confirmed. */
 public final class Bidder {
-    /** A manager with fewer holds is not capped, so that it can fill a small site. */
-    private static final int UNCAPPED_HOLD_COUNT = 16;
-
-    /** Of the uncommitted capacity. Leaves room for other managers if one fails while it has holds. */
-    private static final double MAX_HELD_SHARE = 0.5;
-
     private record OpenAnnouncement(Announcement announcement, long closeNanos) {}
 
     private final LeaderContext context;
@@ -81,6 +75,7 @@ public final class Bidder {
         return report.setHoldCount(reservations.getHoldCount())
                 .setGrowth((float) growthMeter.measureGrowth(measureForeignShare(), context.getNowNanos()))
                 .setShedding(shedding.isShedding())
+                .setCommitLatencyMs((int) Timing.toMillis(context.getCommitLatencyNanos()))
                 .build();
     }
 
@@ -250,12 +245,10 @@ public final class Bidder {
         };
     }
 
-    /** Keeps a paused manager from making this site look full. */
     private boolean isAtHoldCap(String origin) {
         ReservationTable.HoldTotal holds = reservations.getHoldTotal(origin);
-        Resources held = holds.resources();
-        return holds.count() >= UNCAPPED_HOLD_COUNT
-                && held.getDominantShare(held.plus(capacity.getFree())) >= MAX_HELD_SHARE;
+        return HoldCap.isReached(
+                holds.count(), holds.resources(), holds.resources().plus(capacity.getFree()));
     }
 
     private Price createPrice(long readyNanos) {

@@ -28,6 +28,9 @@ record BidderScorer(long radiusNanos, double growth, LimitDistribution limits, d
     /** The cost of a certain decline. A cost of 1 divides a weight by e. */
     private static final double RISK_COST = 8;
 
+    /** Outweighs the size of any site, and is less than the discount of a cold one. */
+    private static final double AVOIDANCE_COST = 14;
+
     /** Returns a weight for each of the leading {@code sites} that may be asked. {@code sites} is sorted nearest first. */
     double[] scoreSites(List<SiteEstimate> sites, long limitNanos) {
         int eligibleCount = 0;
@@ -59,7 +62,7 @@ record BidderScorer(long radiusNanos, double growth, LimitDistribution limits, d
         for (int index = count - 1; index >= 0; index--) {
             SiteEstimate site = sites.get(index);
             double nearness = NEARNESS_PER_SPREAD * fartherRoom / spread + (index < reservedCount ? 1 : 0);
-            double cost = steering * nearness + RISK_COST * site.estimateRisk();
+            double cost = steering * nearness + RISK_COST * site.estimateRisk() + (site.avoided() ? AVOIDANCE_COST : 0);
             // In proportion to size among sites that are equally full, and more than that to the emptier ones.
             weights[index] =
                     Math.max(Double.MIN_NORMAL, site.room() * site.room() / site.size() * StrictMath.exp(-cost));

@@ -56,6 +56,7 @@ final class BidderSelector {
     private final SiteLeaseGrantor leases;
     private final NegotiationPolicy policy;
     private final LimitDistribution limits = new LimitDistribution();
+    private final BidDelays bidDelays;
 
     // These last for one batch. The candidates are sorted nearest first, and empty until the batch needs them.
     private final Map<Long, SharedBidder> sharedBiddersByReachNanos = new HashMap<>();
@@ -63,7 +64,13 @@ final class BidderSelector {
     private long radiusNanos;
 
     BidderSelector(
-            LeaderContext context, PeerTable peers, Prober prober, SiteLeaseGrantor leases, NegotiationPolicy policy) {
+            LeaderContext context,
+            PeerTable peers,
+            Prober prober,
+            SiteLeaseGrantor leases,
+            NegotiationPolicy policy,
+            BidDelays bidDelays) {
+        this.bidDelays = bidDelays;
         this.context = context;
         this.peers = peers;
         this.prober = prober;
@@ -123,6 +130,7 @@ final class BidderSelector {
             if (policy.addressing() != null) {
                 candidates = policy.addressing().selectRecipients(candidates);
             }
+            bidDelays.updateLimits(candidates, context.getNowNanos());
             radiusNanos = Radius.computeCommonRadius(candidates);
         }
     }
@@ -241,7 +249,8 @@ final class BidderSelector {
                 load.estimateRoom(negotiation.resources, context.getNowNanos()),
                 // The report was half a round trip old on arrival, and the announcement takes the other half.
                 load.estimateUncertainty(negotiation.resources, context.getNowNanos() + rttNanos),
-                peer.getRtt().isBorderline(negotiation.limitNanos));
+                peer.getRtt().isBorderline(negotiation.limitNanos),
+                load.isAtHoldCap() || bidDelays.isSlow(peer, context.getNowNanos()));
     }
 
     private List<Peer> sample(List<Peer> pool, double[] weights, int count) {

@@ -48,6 +48,12 @@ public final class Manager {
     /** A negotiation that has no site to ask looks again after a short round trip. */
     private static final long POLL_INTERVAL = Timing.fromMillis(20);
 
+    /** Each negotiation adds this to the budget of second announcements, which thus cannot feed an overload. */
+    private static final double HEDGED_SHARE = 0.1;
+
+    /** About the announcements that a busy origin sends one site before it can know that the site has stalled. */
+    private static final double MAX_HEDGE_BUDGET = 64;
+
     private static final Comparator<Negotiation> URGENCY_ORDER = Comparator.comparing(
                     (Negotiation negotiation) -> negotiation.demand.isBackground())
             .thenComparing(negotiation -> negotiation.demand.spec(), Demand.URGENCY_ORDER);
@@ -61,11 +67,13 @@ public final class Manager {
     private final SiteLeaseGrantor leases;
     private final BidderSelector selector;
     private final ReportRefresher refresher;
+    private final BidDelays bidDelays = new BidDelays();
     private final Map<Long, Offer> openOffersByAttemptId = new LinkedHashMap<>();
     private final Set<Negotiation> changedNegotiations = new LinkedHashSet<>();
     private final Map<String, Long> heldDeclineNanosBySite = new HashMap<>();
     private long lastStartNanos = Timing.NEVER;
     private boolean burst;
+    private double hedgeBudget = MAX_HEDGE_BUDGET;
 
     public Manager(
             LeaderContext context,
@@ -83,7 +91,7 @@ public final class Manager {
         this.isOverloaded = isOverloaded;
         this.leases = leases;
         this.refresher = new ReportRefresher(context, peers);
-        this.selector = new BidderSelector(context, peers, prober, leases, policy);
+        this.selector = new BidderSelector(context, peers, prober, leases, policy, bidDelays);
     }
 
     /** Notes a task of this origin, wherever it runs, so that selection knows which limits to expect, and the cache which models. */
@@ -96,6 +104,7 @@ public final class Manager {
     public void negotiate(Demand demand, Consumer<NegotiationResult> onResult) {
         burst = context.getAge(lastStartNanos) < BURST_GAP;
         lastStartNanos = context.getNowNanos();
+        hedgeBudget = Math.min(MAX_HEDGE_BUDGET, hedgeBudget + HEDGED_SHARE);
         if (burst) {
             prober.recordBurst(openOffersByAttemptId.size() + changedNegotiations.size());
         }
@@ -123,6 +132,9 @@ public final class Manager {
                 || (offer.getState() == Offer.State.ACCEPTED
                         && (!bid.getAccepted() || bid.getRevision() <= offer.bid.getRevision()))) {
             return;
+        }
+        if (offer.getState() == Offer.State.ANNOUNCED) {
+            bidDelays.recordBid(offer.peer, context.getAge(offer.announcedNanos), context.getNowNanos());
         }
         if (bid.getAccepted()) {
             offer.setState(Offer.State.ACCEPTED, context.getNowNanos());
@@ -240,12 +252,49 @@ public final class Manager {
                         ? repliesDueNanos
                         : Math.min(repliesDueNanos, best.getChangeNanos() + BID_COLLECTION_TIME));
         if (waitUntilNanos > nowNanos) {
+            hedgeIfOverdue(negotiation);
             scheduleReview(negotiation, waitUntilNanos);
         } else if (best != null) {
             award(best);
         } else {
             startRound(negotiation);
         }
+    }
+
+    /** Asks a second site if the only one that was asked is much later than the others have been. The first bid wins. */
+    private void hedgeIfOverdue(Negotiation negotiation) {
+        Offer offer = findHedgeableOffer(negotiation);
+        if (offer == null) {
+            return;
+        }
+        if (context.getNowNanos() < computeHedgeNanos(offer)) {
+            scheduleReview(negotiation, computeHedgeNanos(offer));
+            return;
+        }
+        if (hedgeBudget >= 1
+                && !isOverloaded.getAsBoolean()
+                && !context.getTimers().getDelay().isSaturated()) {
+            List<Peer> bidders =
+                    selector.selectBidders(negotiation, /* burst= */ true).bidders();
+            if (!bidders.isEmpty()) {
+                hedgeBudget--;
+                announce(negotiation, bidders.subList(0, 1));
+            }
+        }
+    }
+
+    private static @Nullable Offer findHedgeableOffer(Negotiation negotiation) {
+        if (negotiation.offers.size() != 1 || negotiation.demand.isBackground()) {
+            return null;
+        }
+        Offer offer = negotiation.offers.values().iterator().next();
+        return offer.getState() == Offer.State.ANNOUNCED || (offer.hasBid() && !offer.isLatencyVerified())
+                ? offer
+                : null;
+    }
+
+    private long computeHedgeNanos(Offer offer) {
+        return offer.announcedNanos + offer.peer.getRtt().getMedianNanos() + bidDelays.getBidLimitNanos();
     }
 
     /** A handover has three commits, and takes about twice as long as the bid's round trip, which has one. */
@@ -371,7 +420,9 @@ public final class Manager {
             sendRequest(offer);
             timeoutNanos = Math.max(timeoutNanos, peers.getReplyTimeout(peer));
         }
-        scheduleReview(negotiation, context.getNowNanos() + timeoutNanos);
+        long reviewNanos = context.getNowNanos() + timeoutNanos;
+        Offer only = findHedgeableOffer(negotiation);
+        scheduleReview(negotiation, only == null ? reviewNanos : Math.min(reviewNanos, computeHedgeNanos(only)));
     }
 
     private void award(Offer winner) {

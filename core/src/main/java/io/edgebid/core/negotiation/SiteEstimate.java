@@ -7,13 +7,14 @@ package io.edgebid.core.negotiation;
  * @param room what fits by its last report, less this origin's unanswered announcements
  * @param uncertainty what other origins have probably taken since that report
  * @param borderline the round trip is so near the task's limit that jitter often fails a bid's latency test
+ * @param avoided it is much slower than most sites, or would decline because of this origin's holds
  */
-record SiteEstimate(long rttNanos, int size, double room, double uncertainty, boolean borderline) {
+record SiteEstimate(long rttNanos, int size, double room, double uncertainty, boolean borderline, boolean avoided) {
     /** The probability that a link just within a task's limit fails the sample that verifies a bid. */
     private static final double BORDERLINE_RISK = 0.7;
 
     double getExpectedRoom() {
-        return borderline ? 0 : Math.max(0, room - uncertainty);
+        return borderline || avoided ? 0 : Math.max(0, room - uncertainty);
     }
 
     /** Returns the probability of a wasted round. Other origins' rates are unknown, so what they took is geometric. */

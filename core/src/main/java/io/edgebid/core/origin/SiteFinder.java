@@ -96,7 +96,8 @@ public final class SiteFinder {
     }
 
     private static boolean isBackground(SiteSearch open) {
-        return open.search.request() == null && Demand.isBackground(open.search.goal().cause());
+        return open.search.request() == null
+                && Demand.isBackground(open.search.goal().cause());
     }
 
     /** Lists why each site that was asked, this one first, cannot take the task. */

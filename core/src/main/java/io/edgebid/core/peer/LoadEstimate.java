@@ -1,6 +1,7 @@
 package io.edgebid.core.peer;
 
 import io.edgebid.core.ledger.ReservationTable;
+import io.edgebid.core.model.HoldCap;
 import io.edgebid.core.model.Resources;
 import io.edgebid.core.model.Site;
 import io.edgebid.core.model.Timing;
@@ -29,6 +30,7 @@ public final class LoadEstimate {
     private long reportNanos = Timing.NEVER;
     private long releaseNanos = Timing.NEVER;
     private Resources announced = Resources.ZERO;
+    private int announcedCount;
 
     public LoadEstimate(Site site, boolean inOwnDistrict) {
         priorFreeFraction = inOwnDistrict ? NEARBY_FREE_FRACTION : PRIOR_FREE_FRACTION;
@@ -98,6 +100,11 @@ public final class LoadEstimate {
         return (reportNanos == Timing.NEVER ? priorFreeFraction : 1) - announced.getDominantShare(reported.sum);
     }
 
+    /** Returns whether the holds for this origin's unanswered announcements would make the site decline another. */
+    public boolean isAtHoldCap() {
+        return HoldCap.isReached(announcedCount, announced, reported.sum);
+    }
+
     /** Returns how many tasks of this size the site gains per second, if a recent report tells. */
     public double estimateGrowth(Resources demand, long nowNanos) {
         return nowNanos - reportNanos > Timing.MAX_BURST_DURATION || getReport().getGrowth() == 0
@@ -116,10 +123,12 @@ public final class LoadEstimate {
     /** Debits an announcement that the site has not answered yet. */
     public void addAnnounced(Resources demand) {
         announced = announced.plus(demand);
+        announcedCount++;
     }
 
     public void removeAnnounced(Resources demand) {
         announced = announced.minus(demand);
+        announcedCount--;
     }
 
     public void setReport(LoadReport report, long nowNanos) {

@@ -112,7 +112,8 @@ public final class Evictions {
                 recordFailure(holdId, RefusalReason.REFUSAL_REASON_SITE_UNREACHABLE);
             }
         });
-        overdueCount = (int) openByHoldId.values().stream().filter(this::isOverdue).count();
+        overdueCount =
+                (int) openByHoldId.values().stream().filter(this::isOverdue).count();
         if (context.getAge(lastEvictionNanos) > Timing.BURST_DURATION) {
             backgroundWindow = WorkLimits.MIN_BACKGROUND_MOVE_COUNT;
         }

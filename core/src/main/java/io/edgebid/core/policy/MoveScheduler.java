@@ -238,7 +238,8 @@ public final class MoveScheduler {
             addedUplinkMbpsByTaskId.keySet().removeIf(taskId -> !origin.isSearching(taskId));
             addedUplinkSumMbps = addedUplinkMbpsByTaskId.values().stream().reduce(0, Integer::sum);
         }
-        return addedUplinkSumMbps + addedMbps <= capacity.getRoomUnder(highWatermark).uplinkMbps();
+        return addedUplinkSumMbps + addedMbps
+                <= capacity.getRoomUnder(highWatermark).uplinkMbps();
     }
 
     private int computeAddedUplinkMbps(TaskRecord task, MoveCause cause) {

@@ -12,7 +12,7 @@ import org.junit.jupiter.api.Test;
 /** The sites are 5, 10, ... 100 ms away, with room for 100 tasks each. The radius is 40 ms. */
 class BidderScorerTest {
     private final List<SiteEstimate> sites = new ArrayList<>(IntStream.rangeClosed(1, 20)
-            .mapToObj(index -> new SiteEstimate(Timing.fromMillis(5 * index), 400, 100, 0, false))
+            .mapToObj(index -> new SiteEstimate(Timing.fromMillis(5 * index), 400, 100, 0, false, false))
             .toList());
     private final LimitDistribution limits = new LimitDistribution();
     private double growth;
@@ -81,7 +81,7 @@ class BidderScorerTest {
         setRoom(7, 3, 3);
         assertThat(scoreSites(150)[7]).isLessThan(steadyWeight / 10);
 
-        sites.set(7, new SiteEstimate(Timing.fromMillis(40), 400, 100, 0, true));
+        sites.set(7, new SiteEstimate(Timing.fromMillis(40), 400, 100, 0, true, false));
         double[] weights = scoreSites(40);
         assertThat(weights[7]).isPositive().isLessThan(weights[6] / 100);
     }
@@ -94,7 +94,7 @@ class BidderScorerTest {
         double[] weights = scoreSites(150);
 
         assertThat(weights[0] / weights[7]).isCloseTo(4, within(1e-9));
-        sites.set(0, new SiteEstimate(Timing.fromMillis(5), 800, 200, 0, false));
+        sites.set(0, new SiteEstimate(Timing.fromMillis(5), 800, 200, 0, false, false));
         assertThat(scoreSites(150)[0] / weights[7]).isCloseTo(2, within(1e-9));
     }
 
@@ -107,7 +107,7 @@ class BidderScorerTest {
     }
 
     private void setRoom(int index, double room, double uncertainty) {
-        sites.set(index, new SiteEstimate(sites.get(index).rttNanos(), 400, room, uncertainty, false));
+        sites.set(index, new SiteEstimate(sites.get(index).rttNanos(), 400, room, uncertainty, false, false));
     }
 
     private double[] scoreSites(double limitMillis) {

@@ -91,12 +91,15 @@ class WatermarkTest extends AbstractProtocolTest {
 
     private void overloadLargeOrigin() {
         city = CityFixture.builder()
-                .addSite(CitySite.of(ORIGIN, null, 1000, List.of(new MachineGroup(3, 500, 16_384))).withPolicy(new SitePolicy(0.8, 0.1, null, null, null, null, 0.0)))
+                .addSite(CitySite.of(ORIGIN, null, 1000, List.of(new MachineGroup(3, 500, 16_384)))
+                        .withPolicy(new SitePolicy(0.8, 0.1, null, null, null, null, 0.0)))
                 .addSite(HOST, 3, 1000)
                 .startCity();
         awaitAnswers(createIds(TASK, 1200).stream()
-                .map(id -> city.startSubmit(ORIGIN, createTask(id).setMemoryMib(0).setUplinkMbps(0)))
-                .toList()).forEach(answer -> assertPlaced(answer, ORIGIN));
+                        .map(id -> city.startSubmit(
+                                ORIGIN, createTask(id).setMemoryMib(0).setUplinkMbps(0)))
+                        .toList())
+                .forEach(answer -> assertPlaced(answer, ORIGIN));
         city.submitTask(HOST, createTask("resident"));
         city.advanceMillis(2000);
         city.submitTask(ORIGIN, createTask("peak").setPriority(9));

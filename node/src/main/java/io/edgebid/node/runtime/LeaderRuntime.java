@@ -47,6 +47,7 @@ final class LeaderRuntime {
     private final Queue<PendingOutput> pendingOutputs = new ArrayDeque<>();
     private final Queue<Runnable> waitingLogCalls = new ArrayDeque<>();
     private long commitLatencyNanos;
+    private long lastCommitNanos = Timing.NEVER;
     private long deferralEndNanos = Long.MAX_VALUE;
     private int inFlightCount;
     private long wakeNanos = Long.MAX_VALUE;
@@ -113,7 +114,8 @@ final class LeaderRuntime {
             return;
         }
         context.setTotalSyncNanos(log.getTotalSyncNanos());
-        context.setCommitLatencyNanos(commitLatencyNanos);
+        context.setCommitLatencyNanos(
+                loop.nanoTime() - lastCommitNanos < Timing.MAX_BURST_DURATION ? commitLatencyNanos : 0);
         controller.endBatch(loop.nanoTime());
         long commitNanos = computeCommitNanos();
         boolean deferred = loop.nanoTime() < commitNanos;
@@ -157,7 +159,10 @@ final class LeaderRuntime {
         PendingOutput pending = new PendingOutput(output);
         long startNanos = loop.nanoTime();
         Runnable onComplete = () -> {
-            commitLatencyNanos += (loop.nanoTime() - startNanos - commitLatencyNanos) / 2;
+            // A confirmation of the leadership waits for no disk.
+            if (!output.getEntries().isEmpty()) {
+                recordCommit(loop.nanoTime() - startNanos);
+            }
             pending.incompleteCount--;
             inFlightCount--;
             requestFlush();
@@ -171,6 +176,13 @@ final class LeaderRuntime {
             waitingLogCalls.add(() -> log.confirmLeadership(onComplete));
         }
         pendingOutputs.add(pending);
+    }
+
+    /** A quiet site commits too seldom for an average, which would outlast a slow period by many seconds. */
+    private void recordCommit(long latencyNanos) {
+        boolean quiet = loop.nanoTime() - latencyNanos - lastCommitNanos > Timing.TICK_INTERVAL;
+        commitLatencyNanos = quiet ? latencyNanos : (commitLatencyNanos + latencyNanos) / 2;
+        lastCommitNanos = loop.nanoTime();
     }
 
     private void release(Output output) {
