@@ -64,11 +64,11 @@ class ApplyCommandTest {
         assertThat(applyFleet(0, changed, " --prune"))
                 .contains("- a/dock", "0 created, 0 updated, 1 cancelled, 1 unchanged");
 
-        // The update has made this the second version, and the refusal has not made a third.
-        assertThat(commands.runSiteCommand(3, "a", "cancel gate --if-match 1-1"))
+        // The update has raised the version, and the refusal has not.
+        assertThat(commands.runSiteCommand(3, "a", "cancel gate --if-match 1-0"))
                 .contains("does not match If-Match");
-        assertThat(commands.runSiteCommand(0, "a", "cancel gate --if-match 1-2 --json"))
-                .contains("\\\"1-2\\\"");
+        assertThat(commands.runSiteCommand(0, "a", "cancel gate --if-match 1-1 --json"))
+                .contains("\\\"1-1\\\"");
     }
 
     private void assertInvalidFilesChangeNothing(String fleet) throws Exception {

@@ -90,7 +90,7 @@ public final class SiteClient {
 
     /**
      * Returns a client on the same connections whose calls on a task fail with the status 412 unless that task has
-     * {@code expectedEtag}. So they spare a task that another request has changed, and a later task with the same id.
+     * {@code expectedEtag}. So they spare a task that another update has changed, and a later task with the same id.
      *
      * @param expectedEtag from a status or an answer; null sets no condition
      */

@@ -27,7 +27,6 @@ import io.edgebid.core.proto.ClientReply;
 import io.edgebid.core.proto.Outcome;
 import io.edgebid.core.proto.Placement;
 import io.edgebid.core.proto.RefusalReason;
-import io.edgebid.core.proto.RequestClass;
 import io.edgebid.core.proto.TaskRecord;
 import java.util.HashMap;
 import java.util.List;
@@ -140,10 +139,9 @@ final class ReconcilerDriver {
                 row = keepLastProgress(
                         row, Math.max(runningTimeMs, stored.getCheckpoint().getElapsedMs()));
             } else {
-                // A shed is the site's choice, like an automatic move.
                 if (effect instanceof Effect.Answered answered
                         && !answered.unchanged()
-                        && answered.request().requestClass() != RequestClass.REQUEST_CLASS_SHED) {
+                        && answered.request().goal().spec() != null) {
                     row = TaskVersions.raiseVersion(context.getLedger(), row);
                 }
                 publishEffect(effect, row, entry);

@@ -51,7 +51,7 @@ public final class TaskVersions {
                 ErrorCode.ERROR_CODE_VERSION_MISMATCH,
                 task == null
                         ? "If-Match requires a task that exists and has not ended"
-                        : "task %s does not match If-Match: a later request has changed it, or a later task has its id"
+                        : "task %s does not match If-Match: a later update has changed it, or a later task has its id"
                                 .formatted(task.getSpec().getId()));
     }
 }

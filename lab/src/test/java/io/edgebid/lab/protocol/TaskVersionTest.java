@@ -61,31 +61,20 @@ class TaskVersionTest extends AbstractUpdateTest {
     }
 
     @Test
-    void lateOffloadDoesNotUndoARecallThatLeftTheTaskInPlace() {
-        assertPlaced(
-                callWithVersion(ClientRequest.newBuilder().setRecallTaskId(TASK), firstVersion)
-                        .getAnswer(),
-                ORIGIN);
-
-        assertMismatch(callWithVersion(ClientRequest.newBuilder().setOffloadTaskId(TASK), firstVersion));
-    }
-
-    @Test
     void repeatedRequestGetsItsAnswerAlthoughThatChangedTheVersion() {
-        ClientRequest.Builder offload =
-                ClientRequest.newBuilder().setIdempotencyKey("key").setOffloadTaskId(TASK);
-        ClientReply reply = callWithVersion(offload, firstVersion);
+        ClientRequest.Builder put = createPut(9).setIdempotencyKey("key");
+        ClientReply reply = callWithVersion(put, firstVersion);
 
         assertThat(reply.getAnswer().getVersion().getNumber()).isEqualTo(firstVersion.getNumber() + 1);
-        assertThat(callWithVersion(offload, firstVersion)).isEqualTo(reply);
+        assertThat(callWithVersion(put, firstVersion)).isEqualTo(reply);
     }
 
     @Test
-    void shedRefusalAndUnchangedPutKeepTheVersion() {
+    void moveRefusalAndUnchangedPutKeepTheVersion() {
         assertThat(putTask(createTask(TASK)).getVersion()).isEqualTo(firstVersion);
         assertThat(putTask(createTask(TASK).setAcceleratorSlots(99)).hasVersion())
                 .isFalse();
-        city.callSite(ORIGIN, ClientRequest.newBuilder().setShedTaskCount(1));
+        assertThat(city.offloadTask(ORIGIN, TASK).getVersion()).isEqualTo(firstVersion);
         city.advanceMillis(10_000);
 
         assertThat(getTask().getSite()).isNotEqualTo(ORIGIN);

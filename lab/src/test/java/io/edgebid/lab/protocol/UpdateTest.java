@@ -132,7 +132,10 @@ class UpdateTest extends AbstractProtocolTest {
     void updateCanBeTakenBackWhileItIsPrepared() {
         assertThat(putTask(createTask(TASK).setModel("other")).getPreparing()).isTrue();
 
-        assertThat(putTask(createTask(TASK))).isEqualTo(first);
+        assertThat(putTask(createTask(TASK)))
+                .isEqualTo(first.toBuilder()
+                        .setVersion(first.getVersion().toBuilder().setNumber(2))
+                        .build());
 
         city.advanceMillis(10_000);
         assertThat(city.listExecutions(TASK)).hasSize(1);
@@ -200,10 +203,15 @@ class UpdateTest extends AbstractProtocolTest {
                         .getDiffs()
                         .getTasksList())
                 .containsExactly(
-                        TaskDiff.newBuilder().setTaskId(TASK).setExists(true).build(),
                         TaskDiff.newBuilder()
                                 .setTaskId(TASK)
                                 .setExists(true)
+                                .setVersion(first.getVersion())
+                                .build(),
+                        TaskDiff.newBuilder()
+                                .setTaskId(TASK)
+                                .setExists(true)
+                                .setVersion(first.getVersion())
                                 .addFields("priority")
                                 .addFields("parameters")
                                 .build(),
