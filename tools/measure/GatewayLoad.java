@@ -277,7 +277,7 @@ void answerAsSite(HttpExchange exchange) throws IOException {
             if (pathsByTask.putIfAbsent(task, "") == null) {
                 startTask(task);
             }
-            output.write(Json.toBytes(PlacementAnswer.createDelayed(task, "preparing", "a", 0, 0, 0)));
+            output.write(Json.toBytes(PlacementAnswer.createDelayed(task, "preparing", null, "a", 0, 0, 0, null)));
         } else if (path.equals("/v1/events")) {
             for (Object event = null; ; event = events.poll(1, TimeUnit.SECONDS)) {
                 output.write((Json.toText(event == null ? Map.of("type", "heartbeat", "cursor", "1", "time", "") : event) + "\n").getBytes(UTF_8));

@@ -24,7 +24,7 @@ from update_checks import check_updates
 ANSWER_KEYS = {"placed": {"started", "site", "machine", "rtt_ms", "round_count"},
                "refused": {"reason", "candidates"}, "unknown": set()}
 REFUSAL_REASONS = {"no_capacity", "no_site_within_limit", "deadline_exceeded", "no_forwarding_uplink", "task_ended",
-                   "task_busy", "overloaded", "site_unreachable", "checkpoint_too_large"}
+                   "task_busy", "overloaded", "site_unreachable", "checkpoint_too_large", "preparation_too_slow"}
 ENDED_STATES = ("completed", "cancelled")
 # A fault can cause a move for this long after it ends: leases run out, and pending tasks wait for capacity.
 FAULT_EFFECT_US = 8 * SECOND_US

@@ -8,6 +8,8 @@ import org.jspecify.annotations.Nullable;
  * placed; {@code reason} and {@code candidates} when refused; {@code detail} when unknown.
  *
  * @param delay {@link #DELAY_PREPARING} or {@link #DELAY_FAULT}; null if the task has started
+ * @param cutoverInS the task works at its source for at most this long after the first answer to the request; null if it
+ *     is stopping or has stopped
  * @param fencingToken null if the task has not started yet
  * @param endpoint where the task will accept its stream once ready; only for a started process
  * @param etag that of the task after this request, as in {@link TaskStatus}
@@ -19,6 +21,7 @@ public record PlacementAnswer(
         Outcome outcome,
         @Nullable Boolean started,
         @Nullable String delay,
+        @Nullable Double cutoverInS,
         @Nullable String site,
         @Nullable Integer machine,
         @Nullable Long fencingToken,
@@ -74,6 +77,7 @@ public record PlacementAnswer(
                 Outcome.PLACED,
                 true,
                 null,
+                null,
                 site,
                 machine,
                 fencingToken,
@@ -89,12 +93,20 @@ public record PlacementAnswer(
 
     /** Creates the answer for a task that has not started yet. */
     public static PlacementAnswer createDelayed(
-            String id, String delay, String site, int machine, double rttMs, int roundCount, @Nullable String etag) {
+            String id,
+            String delay,
+            @Nullable Double cutoverInS,
+            String site,
+            int machine,
+            double rttMs,
+            int roundCount,
+            @Nullable String etag) {
         return new PlacementAnswer(
                 id,
                 Outcome.PLACED,
                 false,
                 delay,
+                cutoverInS,
                 site,
                 machine,
                 null,
@@ -121,6 +133,7 @@ public record PlacementAnswer(
                 null,
                 null,
                 null,
+                null,
                 roundCount,
                 reason,
                 model,
@@ -130,6 +143,6 @@ public record PlacementAnswer(
 
     public static PlacementAnswer createUnknown(String id, String detail) {
         return new PlacementAnswer(
-                id, Outcome.UNKNOWN, null, null, null, null, null, null, null, null, 0, null, null, null, detail);
+                id, Outcome.UNKNOWN, null, null, null, null, null, null, null, null, null, 0, null, null, null, detail);
     }
 }

@@ -152,6 +152,6 @@ final class FakeSite extends LoopbackServer {
         if (current == null || !current.parameters().equals(parameters)) {
             startExecution(id, parameters, 0);
         }
-        return PlacementAnswer.createDelayed(id, "preparing", "a", 0, 0, 0, null);
+        return PlacementAnswer.createDelayed(id, "preparing", null, "a", 0, 0, 0, null);
     }
 }

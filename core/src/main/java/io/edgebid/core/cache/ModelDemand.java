@@ -44,6 +44,12 @@ public final class ModelDemand implements Prober.DemandExchange {
         /** 0 until a machine has reported it. */
         long loadNanos;
 
+        /** A machine has completed a load, so {@link #loadNanos} is no longer its executor's guess. */
+        boolean loadMeasured;
+
+        /** What another site has measured, or 0. */
+        private long peerLoadNanos;
+
         private int hintedCount;
         private int hostedCount;
         private double requestCount;
@@ -59,7 +65,15 @@ public final class ModelDemand implements Prober.DemandExchange {
         }
 
         long estimateLoadNanos() {
+            if (!loadMeasured && peerLoadNanos > 0) {
+                return peerLoadNanos;
+            }
             return loadNanos > 0 ? loadNanos : ASSUMED_LOAD_NANOS;
+        }
+
+        /** Returns by how much a load in progress is expected to outlast its executor's guess. */
+        long estimateLoadOverrunNanos() {
+            return loadNanos > 0 ? Math.max(0, estimateLoadNanos() - loadNanos) : 0;
         }
 
         private double getLocalCount() {
@@ -82,7 +96,21 @@ public final class ModelDemand implements Prober.DemandExchange {
         }
     }
 
-    /** Returns how long the model takes to load, by this site's own machines. */
+    /** Notes what the origin of an announcement has measured for the model, unless that is 0. */
+    public void recordPeerLoad(TaskSpec spec, long loadNanos) {
+        Model model = loadNanos > 0 ? trackModel(spec) : null;
+        if (model != null) {
+            model.peerLoadNanos = loadNanos;
+        }
+    }
+
+    /** Returns how long the model has taken to load on this site's machines, or 0 if none has it. */
+    public long getMeasuredLoadNanos(String name) {
+        Model model = modelsByName.get(name);
+        return model != null && model.loadMeasured ? model.loadNanos : 0;
+    }
+
+    /** Returns how long the model takes to load: as measured here, or else at another site, or else as guessed. */
     long estimateLoadNanos(String name) {
         Model model = modelsByName.get(name);
         return model == null ? ASSUMED_LOAD_NANOS : model.estimateLoadNanos();

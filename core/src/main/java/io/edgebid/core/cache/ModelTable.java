@@ -5,7 +5,6 @@ import io.edgebid.core.lease.WorkerLeases;
 import io.edgebid.core.ledger.Capacity;
 import io.edgebid.core.ledger.DeviceUsage;
 import io.edgebid.core.model.DeviceNeeds;
-import io.edgebid.core.model.Readiness;
 import io.edgebid.core.model.Resources;
 import io.edgebid.core.model.Timing;
 import io.edgebid.core.model.WarmRoom;
@@ -42,6 +41,12 @@ public final class ModelTable {
         public boolean appliesTo(ReservationOrBuilder reservation) {
             return reservation.getSpec().getModel().equals(model) && deviceIds.equals(reservation.getDeviceIdsList());
         }
+    }
+
+    /** Selects devices for the tasks of one model. */
+    @FunctionalInterface
+    public interface DeviceFilter {
+        boolean matches(int machine, List<String> deviceIds, String model, TaskKind kind);
     }
 
     private static final class MachineState {
@@ -95,19 +100,6 @@ public final class ModelTable {
     /** The same for these devices, whether or not they have room. */
     public long estimateLoadNanos(int machine, List<String> deviceIds, TaskSpec spec) {
         return estimateLoadNanos(machine, spec, copy -> copy.serves(spec.getModel(), deviceIds));
-    }
-
-    /** Estimates how soon a task that has not started can be served where it is reserved. */
-    public Readiness estimateReadiness(ReservationOrBuilder reservation) {
-        int machine = reservation.getMachine();
-        TaskSpec spec = reservation.getSpec();
-        long loadNanos = estimateLoadNanos(machine, reservation.getDeviceIdsList(), spec);
-        // A server takes time to restore any task. Of simulated tasks, only a chat does.
-        boolean restores =
-                workers.getCapabilities().runsProcesses(machine) || spec.getKind() == TaskKind.TASK_KIND_CHAT;
-        return new Readiness(
-                loadNanos > 0 || (restores && workers.getCapabilities().keepsModel(machine, spec.getModel())),
-                loadNanos);
     }
 
     /**
@@ -168,16 +160,16 @@ public final class ModelTable {
         return (copy.load() == null ? status : status.setLoad(copy.load())).build();
     }
 
-    /** Adds how many more tasks of each model the machines that have loaded it can take. */
-    public void describeWarmRoom(LoadReport.Builder report) {
-        countWarmRoom().forEach((model, count) -> report.addWarmRoom(WarmRoom.encode(model.nameHash, count)));
+    /** Adds how many more tasks of each model the machines that have loaded it can take, apart from the excluded devices. */
+    public void describeWarmRoom(LoadReport.Builder report, DeviceFilter excluded) {
+        countWarmRoom(excluded).forEach((model, count) -> report.addWarmRoom(WarmRoom.encode(model.nameHash, count)));
     }
 
     /** Returns the same by name, for every model that the site expects. */
     public Map<String, Integer> listWarmRoom() {
         Map<String, Integer> countsByName = new LinkedHashMap<>();
         demand.viewModels().forEach(model -> countsByName.put(model.spec.getModel(), 0));
-        countWarmRoom().forEach((model, count) -> countsByName.put(model.spec.getModel(), count));
+        countWarmRoom((_, _, _, _) -> false).forEach((model, count) -> countsByName.put(model.spec.getModel(), count));
         return countsByName;
     }
 
@@ -264,7 +256,12 @@ public final class ModelTable {
 
     /** A load that is overdue is not over until a report says so. */
     private long estimateRemainingNanos(ModelCopy copy) {
-        return copy.loaded() ? 0 : Math.max(copy.loadedNanos() - context.getNowNanos(), Timing.TICK_INTERVAL);
+        if (copy.loaded()) {
+            return 0;
+        }
+        ModelDemand.Model model = demand.findModel(copy.model());
+        long overrunNanos = model == null ? 0 : model.estimateLoadOverrunNanos();
+        return Math.max(copy.loadedNanos() + overrunNanos - context.getNowNanos(), Timing.TICK_INTERVAL);
     }
 
     /** Returns how many more tasks the limit of a model's server and the slots of its devices allow. */
@@ -313,14 +310,16 @@ public final class ModelTable {
                         .build());
     }
 
-    private Map<ModelDemand.Model, Integer> countWarmRoom() {
+    private Map<ModelDemand.Model, Integer> countWarmRoom(DeviceFilter excluded) {
         Map<ModelDemand.Model, Integer> counts = new LinkedHashMap<>();
         for (int machine = 0; machine < machines.size(); machine++) {
             if (capacity.getFreeOnMachine(machine).acceleratorSlots() > 0 && isUsable(machine)) {
                 for (ModelCopy copy : machines.get(machine).copies) {
                     ModelDemand.Model model = copy.loaded() ? demand.findModel(copy.model()) : null;
                     int fitCount = model == null ? 0 : countFits(machine, copy.deviceIds(), model.spec);
-                    if (fitCount > 0) {
+                    if (model != null
+                            && fitCount > 0
+                            && !excluded.matches(machine, copy.deviceIds(), copy.model(), model.spec.getKind())) {
                         counts.merge(model, fitCount, Integer::sum);
                     }
                 }
@@ -345,8 +344,10 @@ public final class ModelTable {
         for (ModelStatus status : reported.getModelsList()) {
             state.copies.add(ModelCopy.of(status, report.getRunsProcesses(), context.getNowNanos()));
             ModelDemand.Model model = demand.findModel(status.getModel());
-            if (model != null) {
+            boolean loaded = status.getRemainingNanos() == 0;
+            if (model != null && (loaded || !model.loadMeasured)) {
                 model.loadNanos = status.getLoadNanos();
+                model.loadMeasured = loaded;
             }
         }
     }

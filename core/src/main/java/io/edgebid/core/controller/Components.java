@@ -41,9 +41,13 @@ import io.edgebid.core.policy.LoadShedder;
 import io.edgebid.core.policy.MoveScheduler;
 import io.edgebid.core.policy.ReturnPlanner;
 import io.edgebid.core.policy.Shedder;
+import io.edgebid.core.proto.ExecutionStatus;
 import io.edgebid.core.proto.PeerSummary;
+import io.edgebid.core.proto.Reservation;
+import io.edgebid.core.restore.RestoreQueues;
 import java.util.List;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
 /** The parts of a site's leader, created for one term in the order of their dependencies. */
 final class Components {
@@ -103,7 +107,8 @@ final class Components {
         prober = new Prober(context, peers, workers.getCapabilities()::describeModels, models.getDemand());
         claims = new ClaimTable(context);
         quarantines = new Quarantines(context, eventWriter);
-        MachineSelector selector = new MachineSelector(context, workers, models);
+        RestoreQueues restores = new RestoreQueues(context, workers.getCapabilities(), models, this::findStatus);
+        MachineSelector selector = new MachineSelector(context, workers, models, restores);
         capacity = new CapacityPolicy(context, workers, selector, claims);
         claimHandler = new ClaimHandler(context, capacity, claims);
         claimSender = new ClaimSender(context, peers);
@@ -129,9 +134,14 @@ final class Components {
         shedder = new Shedder(context, capacity, origin, evictions, supervisor);
         loadShedder = new LoadShedder(context, models, evictions, supervisor);
         reclaimer = new CapacityReclaimer(context, capacity, claims, origin, evictions);
-        returns = new ReturnPlanner(context, capacity, shedding, origin, scheduler);
+        returns = new ReturnPlanner(context, capacity, shedding, origin, scheduler, workers.getCapabilities());
         drainTracker = new DrainTracker(context, supervisor);
         drainer = new Drainer(context, evictions, supervisor, drainTracker, quarantines);
         evacuator = new Evacuator(context, workers, evictions, drainer);
+    }
+
+    /** The supervisor is created after the parts that read it through this. */
+    private @Nullable ExecutionStatus findStatus(Reservation reservation) {
+        return supervisor.findStatus(reservation);
     }
 }

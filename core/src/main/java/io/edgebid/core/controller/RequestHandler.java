@@ -5,10 +5,12 @@ import static java.util.Objects.requireNonNullElseGet;
 import io.edgebid.core.leader.LeaderContext;
 import io.edgebid.core.ledger.TaskTable;
 import io.edgebid.core.model.Cutovers;
+import io.edgebid.core.model.Formats;
 import io.edgebid.core.model.Replies;
 import io.edgebid.core.model.RequestClasses;
 import io.edgebid.core.model.Timing;
 import io.edgebid.core.model.WorkLimits;
+import io.edgebid.core.move.Search.Overrun;
 import io.edgebid.core.negotiation.Demand;
 import io.edgebid.core.negotiation.DryRun;
 import io.edgebid.core.origin.Placements;
@@ -191,7 +193,19 @@ final class RequestHandler {
                 request,
                 taskId,
                 firstSentNanos,
-                open -> moveTask(taskId, cause, open, firstSentNanos, cutoverNanos));
+                open -> moveTask(
+                        taskId, cause, open, firstSentNanos, cutoverNanos, chooseOverrun(request, open, cause)));
+    }
+
+    private Overrun chooseOverrun(ClientRequest request, OpenRequest open, MoveCause cause) {
+        if (request.hasMaxPreparationNanos() || cause != MoveCause.MOVE_CAUSE_OFFLOAD) {
+            return Overrun.FORCE;
+        }
+        if (open.getRequestClass() != RequestClass.REQUEST_CLASS_SHED) {
+            return Overrun.WAIT;
+        }
+        // An older voter does not know the reason that would be stored.
+        return context.getLedger().hasFormat(Formats.RELEASE_0_6) ? Overrun.REFUSE : Overrun.FORCE;
     }
 
     private void executePlacement(
@@ -339,7 +353,13 @@ final class RequestHandler {
         return error == null ? null : createInvalidReply(error);
     }
 
-    private void moveTask(String taskId, MoveCause cause, OpenRequest request, long firstSentNanos, long cutoverNanos) {
+    private void moveTask(
+            String taskId,
+            MoveCause cause,
+            OpenRequest request,
+            long firstSentNanos,
+            long cutoverNanos,
+            Overrun overrun) {
         components.shedder.recordOffload(taskId);
         TaskRecord task = tasks.findById(taskId);
         if (task == null) {
@@ -350,7 +370,7 @@ final class RequestHandler {
                 && context.isLocal(task.getPlacement().getSite())) {
             components.shedding.recordMove();
         }
-        components.origin.moveTask(task, cause, request, firstSentNanos, cutoverNanos);
+        components.origin.moveTask(task, cause, request, firstSentNanos, cutoverNanos, overrun);
     }
 
     private @Nullable String findDrainError(DrainRequest drain) {

@@ -11,6 +11,7 @@ import io.edgebid.core.ledger.ReservationTable;
 import io.edgebid.core.model.DeviceNeeds;
 import io.edgebid.core.model.Formats;
 import io.edgebid.core.model.Machine;
+import io.edgebid.core.model.Readiness;
 import io.edgebid.core.model.Resources;
 import io.edgebid.core.proto.DeclineReason;
 import io.edgebid.core.proto.DeviceClaim;
@@ -20,11 +21,13 @@ import io.edgebid.core.proto.ModelServerLimits;
 import io.edgebid.core.proto.Reservation;
 import io.edgebid.core.proto.ReservationOrBuilder;
 import io.edgebid.core.proto.TaskSpec;
+import io.edgebid.core.restore.RestoreQueues;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
+import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -45,9 +48,11 @@ public final class DeviceSelector {
     private final LeaderContext context;
     private final WorkerLeases workers;
     private final ModelTable models;
+    private final RestoreQueues restores;
     private final Capacity capacity;
 
-    DeviceSelector(LeaderContext context, WorkerLeases workers, ModelTable models) {
+    DeviceSelector(LeaderContext context, WorkerLeases workers, ModelTable models, RestoreQueues restores) {
+        this.restores = restores;
         this.models = models;
         this.context = context;
         this.workers = workers;
@@ -154,6 +159,19 @@ public final class DeviceSelector {
                         && other.getSpec().getModel().equals(spec.getModel())
                         && other.getDeviceIdsList().equals(deviceIds)
                         && !FailureHistories.mayCrashServer(other.getFailures()));
+    }
+
+    /** Returns how long the task would wait for its model and its turn, on the devices that it would get. */
+    long estimateWaitNanos(int machine, TaskSpec spec) {
+        if (restores.hasQueue(machine, spec)) {
+            List<String> ids = isConstrained(machine, spec)
+                    ? createCandidate(machine, spec).findDevices(List.of())
+                    : List.of();
+            if (ids != null) {
+                return restores.estimateWaitNanos(machine, ids, spec);
+            }
+        }
+        return models.estimateLoadNanos(machine, spec);
     }
 
     /** Returns whether the task would be the first of its model's server on the devices that it would get. */
@@ -343,14 +361,29 @@ public final class DeviceSelector {
             return null;
         }
 
-        /** Prefers a server that has tasks, then one that is loaded, and then the tightest fit, which keeps whole devices free. */
+        /**
+         * Prefers a server that has tasks, then one that is loaded, and then the tightest fit, which keeps whole devices free.
+         * While restores are queued, it chooses only among the devices with about the shortest wait.
+         */
         @Nullable
         List<String> findDevices(List<Integer> excludedSlots) {
-            return listChoices(excludeSlots(excludedSlots)).stream()
-                    .filter(ids -> fitsServer(ids) && fitsLoad(ids))
-                    .min(Comparator.comparing((List<String> ids) -> countServerTasks(ids) == 0)
-                            .thenComparingLong(ids -> models.estimateLoadNanos(machine, ids, spec)))
-                    .orElse(null);
+            List<List<String>> choices =
+                    listChoices(excludeSlots(excludedSlots)).stream()
+                            .filter(ids -> fitsServer(ids) && fitsLoad(ids))
+                            .toList();
+            return (choices.size() > 1 && restores.hasQueue(machine, spec) ? keepSoonest(choices) : choices)
+                    .stream()
+                            .min(Comparator.comparing((List<String> ids) -> countServerTasks(ids) == 0)
+                                    .thenComparingLong(ids -> models.estimateLoadNanos(machine, ids, spec)))
+                            .orElse(null);
+        }
+
+        private List<List<String>> keepSoonest(List<List<String>> choices) {
+            ToLongFunction<List<String>> waitNanos = ids -> restores.estimateWaitNanos(machine, ids, spec);
+            long maxWaitNanos = choices.stream().mapToLong(waitNanos).min().orElseThrow() + Readiness.NEGLIGIBLE_QUEUE;
+            return choices.stream()
+                    .filter(ids -> waitNanos.applyAsLong(ids) <= maxWaitNanos)
+                    .toList();
         }
 
         void assignDevices(Reservation.Builder reservation, List<String> ids) {

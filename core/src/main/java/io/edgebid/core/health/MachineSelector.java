@@ -5,17 +5,20 @@ import io.edgebid.core.leader.LeaderContext;
 import io.edgebid.core.lease.WorkerLeases;
 import io.edgebid.core.ledger.Admission;
 import io.edgebid.core.ledger.Capacity;
+import io.edgebid.core.model.Formats;
 import io.edgebid.core.model.Readiness;
 import io.edgebid.core.model.Resources;
 import io.edgebid.core.model.ResourcesByMachine;
 import io.edgebid.core.proto.AnnouncementOrBuilder;
 import io.edgebid.core.proto.DeclineReason;
 import io.edgebid.core.proto.DeviceRoom;
+import io.edgebid.core.proto.FailureHistory;
 import io.edgebid.core.proto.LoadReport;
 import io.edgebid.core.proto.MachineHealth;
 import io.edgebid.core.proto.MoveCause;
-import io.edgebid.core.proto.ReservationOrBuilder;
+import io.edgebid.core.proto.Reservation;
 import io.edgebid.core.proto.TaskSpec;
+import io.edgebid.core.restore.RestoreQueues;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -25,18 +28,18 @@ import java.util.function.IntPredicate;
 public final class MachineSelector {
     private final LeaderContext context;
     private final WorkerLeases workers;
-    private final ModelTable models;
+    private final RestoreQueues restores;
     private final Capacity capacity;
     private final DeviceSelector devices;
     private final boolean hasDevices;
     private final boolean describesDevices;
 
-    public MachineSelector(LeaderContext context, WorkerLeases workers, ModelTable models) {
-        this.models = models;
+    public MachineSelector(LeaderContext context, WorkerLeases workers, ModelTable models, RestoreQueues restores) {
+        this.restores = restores;
         this.context = context;
         this.workers = workers;
         this.capacity = context.getLedger().getCapacity();
-        this.devices = new DeviceSelector(context, workers, models);
+        this.devices = new DeviceSelector(context, workers, models, restores);
         this.hasDevices = context.getSite().machines().stream().anyMatch(machine -> machine.devices() != null);
         this.describesDevices = context.getSite().machines().stream()
                 .flatMap(machine -> machine.listDevices().stream())
@@ -87,8 +90,18 @@ public final class MachineSelector {
                 : new Admission.Declined(DeclineReason.DECLINE_REASON_QUARANTINED);
     }
 
-    public Readiness estimateReadiness(ReservationOrBuilder reservation) {
-        return models.estimateReadiness(reservation);
+    public RestoreQueues getRestores() {
+        return restores;
+    }
+
+    /** Puts a new reservation on a machine that has admitted it, and reserves its turn on the devices that it gets there. */
+    public Reservation.Builder assignMachine(
+            Reservation.Builder reservation, int machine, FailureHistory failures, int restoreMs) {
+        if (context.getLedger().hasFormat(Formats.RELEASE_0_6)) {
+            reservation.setRestoreMs(restoreMs);
+        }
+        restores.reserveTurn(devices.assignMachine(reservation, machine, failures));
+        return reservation;
     }
 
     /** Lists where on the machine capacity could be freed for the task. */
@@ -165,9 +178,9 @@ public final class MachineSelector {
                 terms.getCause() == MoveCause.MOVE_CAUSE_RETURN || terms.getCause() == MoveCause.MOVE_CAUSE_RECOVERY;
         while (spreads && best instanceof Admission.Admitted(int machine)) {
             int taskCount = capacity.getTaskCount(machine, origin);
-            long loadNanos = models.estimateLoadNanos(machine, spec);
+            long waitNanos = devices.estimateWaitNanos(machine, spec);
             IntPredicate isBetter = other -> capacity.getTaskCount(other, origin) < taskCount
-                    && models.estimateLoadNanos(other, spec) <= loadNanos
+                    && devices.estimateWaitNanos(other, spec) <= waitNanos
                     && isEligible.test(other);
             if (!(capacity.admit(Resources.of(spec), isBetter) instanceof Admission.Admitted better)) {
                 break;
@@ -177,16 +190,23 @@ public final class MachineSelector {
         return best;
     }
 
-    /** Takes the best fit among the machines that have loaded the model, or else among those that will have first. */
+    /** Takes the best fit among the machines on which the task waits about the least for its model and its turn. */
     private Admission admitSoonest(TaskSpec spec, IntPredicate isEligible) {
         Resources demand = Resources.of(spec);
         Admission best = capacity.admit(demand, isEligible);
         while (best instanceof Admission.Admitted(int machine)) {
-            long loadNanos = models.estimateLoadNanos(machine, spec);
-            if (loadNanos == 0
+            long waitNanos = devices.estimateWaitNanos(machine, spec);
+            if (waitNanos == 0) {
+                break;
+            }
+            // Behind a queue, any real gain counts. Otherwise only a much earlier load does, so that tasks share
+            // theirs.
+            long maxWaitNanos =
+                    restores.hasQueue(machine, spec) ? waitNanos - Readiness.NEGLIGIBLE_QUEUE - 1 : waitNanos / 2;
+            if (maxWaitNanos < 0
                     || !(capacity.admit(
                                     demand,
-                                    other -> models.estimateLoadNanos(other, spec) <= loadNanos / 2
+                                    other -> devices.estimateWaitNanos(other, spec) <= maxWaitNanos
                                             && isEligible.test(other))
                             instanceof Admission.Admitted sooner)) {
                 break;

@@ -31,6 +31,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Makes the workers run what the ledger has confirmed, and tells the origins.
@@ -313,6 +314,12 @@ public final class ExecutionSupervisor {
     public boolean isReady(Reservation reservation) {
         ExecutionProgress progress = executions.findProgress(reservation);
         return progress != null && progress.status().getPhase() == ExecutionPhase.EXECUTION_PHASE_READY;
+    }
+
+    /** Returns the newest status of the reservation's execution, or null if none is known. */
+    public @Nullable ExecutionStatus findStatus(Reservation reservation) {
+        ExecutionProgress progress = executions.findProgress(reservation);
+        return progress == null ? null : progress.status();
     }
 
     /** Lists the tasks that are stopping because their origins move them. */

@@ -86,10 +86,15 @@ final class Relocator {
                 instanceof Admission.Admitted(int machine))) {
             return false;
         }
-        Reservation hold =
-                holds.createHold(running, created -> restarts.assignMachine(created, machine, running.getFailures()));
+        Reservation hold = holds.createHold(
+                running,
+                created -> selector.assignMachine(
+                        created,
+                        machine,
+                        running.getFailures(),
+                        selector.getRestores().getRestoreMs(running)));
         if (executions.mayProduceResults(running)
-                && selector.estimateReadiness(hold).preparationRequired()) {
+                && selector.getRestores().estimateReadiness(hold).preparationRequired()) {
             Relocation relocation = new Relocation(
                     cause,
                     context.getNowNanos() + Cutovers.getDefaultMaxPreparation(cause),

@@ -14,7 +14,25 @@ public final class Cutovers {
     /** The failure of a preparation whose machine is lost. An origin compares it, so it is part of the protocol. */
     public static final String MACHINE_LOST_FAILURE = "the machine is silent or shutting down";
 
+    /** A bid's estimate leaves out the rounds of catching up, and the work of tasks that report no cost. */
+    private static final double ESTIMATE_MARGIN = 1.1;
+
     private Cutovers() {}
+
+    /** Returns whether a winner that expects to be ready in {@code readyNanos} is likely to be prepared in {@code timeoutNanos}. */
+    public static boolean isPreparedWithin(long readyNanos, long timeoutNanos) {
+        return ESTIMATE_MARGIN * readyNanos + Timing.HANDOVER_BUDGET <= timeoutNanos;
+    }
+
+    /** Returns whether such a winner is likely to miss the default deadline of an offload. */
+    public static boolean isSlow(long readyNanos) {
+        return !isPreparedWithin(readyNanos, URGENT_PREPARATION);
+    }
+
+    /** Returns how long a move waits for such a winner if it may. The slack costs nothing unless the winner is late. */
+    public static long computeMaxPreparation(long readyNanos) {
+        return Math.clamp(2 * readyNanos, URGENT_PREPARATION, MAX_PREPARATION);
+    }
 
     /** Returns the time from the start of a move to its cutover deadline, unless its request or eviction has another. */
     public static long getDefaultMaxPreparation(MoveCause cause) {

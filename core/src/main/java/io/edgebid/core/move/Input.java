@@ -11,14 +11,18 @@ public sealed interface Input {
     record Tick() implements Input {}
 
     /** A submission, offload, recall or update, by the cause of its goal. */
-    record Requested(Request request, long firstSentNanos, long cutoverNanos) implements Input {}
+    record Requested(Request request, long firstSentNanos, long cutoverNanos, Search.Overrun overrun)
+            implements Input {}
 
     /** Another copy of an open request, which may be the older one. */
     record RequestRepeated(String idempotencyKey, long firstSentNanos) implements Input {}
 
     record Cancelled() implements Input {}
 
-    /** A policy moves the task off its host, or brings forward the cutover of the move that is being prepared. */
+    /**
+     * A policy moves the task off its host, or brings forward the cutover of the move that is being prepared. A
+     * watermark waits for a slow winner, its own or that move's.
+     */
     record Evicted(MoveCause cause, long cutoverNanos) implements Input {}
 
     /** The origin has room for one more search, which the task takes if it is pending, has a pending move or is too far. */

@@ -124,6 +124,7 @@ public record Preconditions(Task task, Progress progress, Facts facts, long nowN
             return new Refuse(RefusalReason.REFUSAL_REASON_CHECKPOINT_TOO_LARGE);
         }
         boolean replacing = goal.spec() != null
+                || advancesCutover(input, goal)
                 || task.pendingMove() == null
                 || task.pendingMove().goal().cause() != goal.cause();
         if (requested || !isStable(replacing) || (goal.spec() == null && task.findPendingSpec() != null)) {
@@ -133,6 +134,13 @@ public record Preconditions(Task task, Progress progress, Facts facts, long nowN
             return isRunning(source) ? new AnswerInPlace(source) : BUSY;
         }
         return new StartSearch();
+    }
+
+    /** Returns whether an offload sets an earlier deadline than that of the offload which is being prepared. */
+    private boolean advancesCutover(Input.Requested input, Goal goal) {
+        return goal.cause() == MoveCause.MOVE_CAUSE_OFFLOAD
+                && input.overrun() == Search.Overrun.FORCE
+                && input.cutoverNanos() < task.cutoverNanos();
     }
 
     private boolean isExcluded(Input.Requested input, Goal goal) {

@@ -9,6 +9,8 @@ import org.jspecify.annotations.Nullable;
  * What only the current leader knows about a task. Losing it costs time and nothing else: a new leader starts from {@link #NONE}.
  *
  * @param search lasts until the move is refused, or has left {@link Task.Stage#QUICK_STOP}
+ * @param minCutoverNanos by the bid of the winner that is preparing, the earliest cutover that is likely not to be forced;
+ *     {@link Long#MAX_VALUE} if this leader has not seen that bid
  * @param report the latest of the current epoch
  * @param sentNanos when each command that still awaits its effect was last sent
  */
@@ -17,10 +19,12 @@ public record Progress(
         @Nullable SearchStep step,
         @Nullable RequestAge requestAge,
         @Nullable Precopy precopy,
+        long minCutoverNanos,
         @Nullable Report report,
         Retries retries,
         Map<Command, Long> sentNanos) {
-    public static final Progress NONE = new Progress(null, null, null, null, null, Retries.NONE, Map.of());
+    public static final Progress NONE =
+            new Progress(null, null, null, null, Long.MAX_VALUE, null, Retries.NONE, Map.of());
 
     /** How far the search is; null while its negotiation is open. */
     public sealed interface SearchStep {}

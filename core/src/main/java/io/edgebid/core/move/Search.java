@@ -18,7 +18,18 @@ public record Search(
         Restriction restriction,
         @Nullable Request request,
         long startNanos,
-        long cutoverNanos) {
+        long cutoverNanos,
+        Overrun overrun) {
+
+    /** What the move does with a winner that does not expect to be prepared by {@code cutoverNanos}. */
+    public enum Overrun {
+        /** The task stops at the deadline, and then has no results until the winner is ready. */
+        FORCE,
+        /** The bid sets a later deadline, once. */
+        WAIT,
+        /** The task stays. */
+        REFUSE
+    }
 
     /** How the other version of a task with a pending update restricts the search. */
     public enum Restriction {

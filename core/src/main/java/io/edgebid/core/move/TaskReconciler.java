@@ -28,6 +28,7 @@ import io.edgebid.core.move.Progress.RequestAge;
 import io.edgebid.core.move.Progress.SearchStep;
 import io.edgebid.core.move.Progress.Stopping;
 import io.edgebid.core.move.Retries.Option;
+import io.edgebid.core.move.Search.Overrun;
 import io.edgebid.core.move.Search.Restriction;
 import io.edgebid.core.move.Task.Handover;
 import io.edgebid.core.move.Task.Lifecycle;
@@ -98,6 +99,7 @@ public final class TaskReconciler {
     private @Nullable SearchStep step;
     private RequestAge requestAge;
     private @Nullable Precopy precopy;
+    private long minCutoverNanos;
     private @Nullable Report report;
     private Retries retries;
 
@@ -119,6 +121,7 @@ public final class TaskReconciler {
         step = progress.step();
         requestAge = requireNonNullElse(progress.requestAge(), new RequestAge(nowNanos, Timing.NEVER));
         precopy = progress.precopy();
+        minCutoverNanos = progress.minCutoverNanos();
         report = progress.report();
         retries = progress.retries();
         lastSentNanos = new HashMap<>(progress.sentNanos());
@@ -146,6 +149,7 @@ public final class TaskReconciler {
         answerIfDue();
         if (!getTask().isPreparing()) {
             precopy = null;
+            minCutoverNanos = Long.MAX_VALUE;
             cutoverNanos = pendingMove == null ? Timing.NEVER : cutoverNanos;
         }
         versionCompleted &= getTask().isUpdating();
@@ -156,7 +160,8 @@ public final class TaskReconciler {
     /** Describes the search that has found a stored winner. */
     private Search restoreSearch(Allocation winner) {
         Goal goal = new Goal(winner.cause(), null, null, null);
-        return new Search(goal, winner.spec(), Restriction.NONE, request, requestAge.firstSentNanos(), nowNanos);
+        return new Search(
+                goal, winner.spec(), Restriction.NONE, request, requestAge.firstSentNanos(), nowNanos, Overrun.FORCE);
     }
 
     private void applyInput(Input input) {
@@ -171,12 +176,15 @@ public final class TaskReconciler {
             }
             case Input.Cancelled() -> endTask(Lifecycle.CANCELLED);
             case Input.Evicted(MoveCause cause, long deadlineNanos) -> {
+                Overrun overrun = cause == MoveCause.MOVE_CAUSE_WATERMARK ? Overrun.WAIT : Overrun.FORCE;
                 if (getPreconditions().canAdvanceCutover(cause)) {
-                    cutoverNanos = Math.min(cutoverNanos, deadlineNanos);
+                    cutoverNanos = Math.min(
+                            cutoverNanos,
+                            overrun == Overrun.WAIT ? Math.max(deadlineNanos, minCutoverNanos) : deadlineNanos);
                     // The notice is the eviction's reply.
                     lastSentNanos.keySet().removeIf(Command.NotifySource.class::isInstance);
                 } else if (getPreconditions().mayMove(cause)) {
-                    startSearch(Retries.createOption(getTask(), cause, facts.getOrigin()), deadlineNanos);
+                    startSearch(Retries.createOption(getTask(), cause, facts.getOrigin()), deadlineNanos, overrun);
                 }
             }
             case Input.Scheduled(boolean overLatencyLimit) -> startDueSearch(overLatencyLimit);
@@ -216,7 +224,8 @@ public final class TaskReconciler {
         Request received = input.request().resolve(goal, 0);
         TaskSpec spec = requireNonNullElse(goal.spec(), getTask().getSpec());
         Restriction restriction = goal.spec() == null ? Restriction.DISTRICTS_OF_UPDATE : Restriction.NONE;
-        Search requested = new Search(goal, spec, restriction, received, input.firstSentNanos(), input.cutoverNanos());
+        Search requested = new Search(
+                goal, spec, restriction, received, input.firstSentNanos(), input.cutoverNanos(), input.overrun());
         switch (preconditions.judgeRequest(input, goal)) {
             case Refuse(RefusalReason reason) -> effects.add(new Effect.Refused(requested, reason));
             case AnswerUnchanged(Allocation allocation, Start start) -> {
@@ -280,7 +289,7 @@ public final class TaskReconciler {
             // A pending move keeps its deadline when its winner is replaced. No site waits for an update's source.
             boolean kept =
                     cutoverNanos != Timing.NEVER && isPendingCause(cause) && cause != MoveCause.MOVE_CAUSE_UPDATE;
-            startSearch(options.get(index), kept ? cutoverNanos : defaultNanos);
+            startSearch(options.get(index), kept ? cutoverNanos : defaultNanos, Overrun.FORCE);
             // Aligned, so that waiting tasks compete for new room in priority order.
             retries = retries.withSchedule(
                     index + 1, (nowNanos / Timing.MOVE_RETRY_INTERVAL + 1) * Timing.MOVE_RETRY_INTERVAL);
@@ -293,14 +302,14 @@ public final class TaskReconciler {
         }
     }
 
-    private void startSearch(Option option, long deadlineNanos) {
+    private void startSearch(Option option, long deadlineNanos, Overrun overrun) {
         Goal goal = option.goal();
         String answeredSite = retries.findAnsweredSite(getTask(), goal.cause(), facts, nowNanos);
         if (answeredSite != null && goal.target() == null) {
             goal = new Goal(goal.cause(), goal.spec(), goal.avoidedSite(), new Goal.Target(answeredSite, null, false));
         }
         TaskSpec spec = requireNonNullElse(goal.spec(), getTask().getSpec());
-        replaceSearch(new Search(goal, spec, option.restriction(), null, nowNanos, deadlineNanos));
+        replaceSearch(new Search(goal, spec, option.restriction(), null, nowNanos, deadlineNanos, overrun));
     }
 
     private void replaceSearch(Search next) {
@@ -326,7 +335,10 @@ public final class TaskReconciler {
                 && facts.isVerifiedWithinLimit(handover.winner(), requestAge.receivedNanos())) {
             Allocation winner = handover.winner().withCause(search.goal().cause());
             request = search.request();
+            // No new bid says when an adopted winner is ready, so its earlier one counts.
+            long waitNanos = search.overrun() == Overrun.WAIT ? Math.min(cutoverNanos, minCutoverNanos) : Timing.NEVER;
             cutoverNanos = findPreparationDeadline(search, winner, 0);
+            cutoverNanos = cutoverNanos == Timing.NEVER ? cutoverNanos : Math.max(cutoverNanos, waitNanos);
             Stage cutover = nowNanos < search.cutoverNanos() ? Stage.CUTOVER : Stage.FORCED_CUTOVER;
             startHandover(winner, cutoverNanos == Timing.NEVER ? cutover : Stage.PREPARING);
         } else if (step instanceof Queued queued && hasReached(queued.startNanos())) {
@@ -366,10 +378,12 @@ public final class TaskReconciler {
                 won.spec(),
                 Phase.AWARDED,
                 Contact.CURRENT);
-        long deadlineNanos =
-                findPreparationDeadline(won, winner, award.readiness().readyNanos());
+        long readyNanos = award.readiness().getReadyNanos();
+        long deadlineNanos = findPreparationDeadline(won, winner, readyNanos);
         boolean preparable = deadlineNanos != Timing.NEVER;
-        RefusalReason reason = findAwardRefusal(won, winner, preparable);
+        RefusalReason reason = preparable && won.overrun() == Overrun.REFUSE && isOverrun(readyNanos, deadlineNanos)
+                ? RefusalReason.REFUSAL_REASON_PREPARATION_TOO_SLOW
+                : findAwardRefusal(won, winner, preparable);
         if (reason != null) {
             commands.add(new Command.Release(winner.id(), false));
             refuseSearch(reason);
@@ -383,6 +397,8 @@ public final class TaskReconciler {
             startEpoch(winner);
         } else if (preparable && (award.readiness().preparationRequired() || mustPrepare(won, winner))) {
             cutoverNanos = deadlineNanos;
+            minCutoverNanos =
+                    Cutovers.isSlow(readyNanos) ? nowNanos + Cutovers.computeMaxPreparation(readyNanos) : Timing.NEVER;
             startHandover(winner, Stage.PREPARING);
         } else {
             // Another site reports a task's first readiness only with its next lease renewal.
@@ -424,6 +440,9 @@ public final class TaskReconciler {
         long deadlineNanos = won.request() == null && isPendingCause(cause) && retries.hasFailedAtSite(winner, nowNanos)
                 ? Math.max(won.cutoverNanos(), nowNanos + Cutovers.getDefaultMaxPreparation(cause))
                 : won.cutoverNanos();
+        if (won.overrun() == Overrun.WAIT && isOverrun(readyNanos, deadlineNanos)) {
+            deadlineNanos = Math.max(deadlineNanos, won.startNanos() + Cutovers.computeMaxPreparation(readyNanos));
+        }
         // Another task waits for the room, which it should not do for a cutover that is forced anyway.
         long minDurationNanos = cause == MoveCause.MOVE_CAUSE_MAKE_ROOM ? readyNanos : 0;
         return current != null
@@ -431,6 +450,10 @@ public final class TaskReconciler {
                         && (mayProduceResults(current, won) || isFailedUpdate(winner))
                 ? deadlineNanos
                 : Timing.NEVER;
+    }
+
+    private boolean isOverrun(long readyNanos, long deadlineNanos) {
+        return !Cutovers.isPreparedWithin(readyNanos, deadlineNanos - nowNanos);
     }
 
     private boolean mayProduceResults(Allocation source, Search won) {
@@ -482,7 +505,7 @@ public final class TaskReconciler {
         if (stopping.unlessReady() && source.phase() == Phase.READY) {
             step = new Stopping(winner, stopping.awardNanos(), stopping.readiness(), false);
             long deadlineNanos =
-                    findPreparationDeadline(won, winner, stopping.readiness().readyNanos());
+                    findPreparationDeadline(won, winner, stopping.readiness().getReadyNanos());
             if (deadlineNanos != Timing.NEVER) {
                 cutoverNanos = deadlineNanos;
                 startHandover(winner, Stage.PREPARING);
@@ -1027,6 +1050,7 @@ public final class TaskReconciler {
                 step,
                 findOpenRequest() == null ? null : requestAge,
                 precopy,
+                minCutoverNanos,
                 report,
                 retries,
                 sentNanos.isEmpty() ? Map.of() : sentNanos);

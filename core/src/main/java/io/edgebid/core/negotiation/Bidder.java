@@ -71,7 +71,7 @@ public final class Bidder {
 
     public LoadReport createReport(String origin) {
         LoadReport.Builder report = capacityPolicy.describeRoom(origin);
-        models.describeWarmRoom(report);
+        models.describeWarmRoom(report, capacityPolicy.getRestores()::isBacklogged);
         return report.setHoldCount(reservations.getHoldCount())
                 .setGrowth((float) growthMeter.measureGrowth(measureForeignShare(), context.getNowNanos()))
                 .setShedding(shedding.isShedding())
@@ -196,7 +196,7 @@ public final class Bidder {
         Reservation hold = reservations.findByHoldId(holdId);
         if (hold == null || !ReservationTable.isHold(hold)) {
             coldBidsByHoldId.remove(holdId);
-        } else if (models.estimateReadiness(hold).readyNanos() == 0) {
+        } else if (capacityPolicy.getRestores().estimateReadiness(hold).loadNanos() == 0) {
             sendBid(hold);
         }
     }
@@ -223,6 +223,7 @@ public final class Bidder {
             return DeclineReason.DECLINE_REASON_SHEDDING;
         }
         TaskSpec spec = announcement.getSpec();
+        models.getDemand().recordPeerLoad(spec, announcement.getLoadNanos());
         return switch (capacityPolicy.admit(origin, announcement)) {
             case Admission.Declined(DeclineReason reason) -> reason;
             case Admission.Admitted _
@@ -258,17 +259,18 @@ public final class Bidder {
     private void sendBid(Reservation hold) {
         Bid previous = coldBidsByHoldId.remove(hold.getHoldId());
         boolean wasDeclined = openAnnouncements.containsKey(new AttemptKey(hold.getOrigin(), hold.getAttemptId()));
-        Readiness readiness = models.estimateReadiness(hold);
+        Readiness readiness = capacityPolicy.getRestores().estimateReadiness(hold);
         Bid bid = Bid.newBuilder()
                 .setAttempt(ReservationTable.toAttempt(hold))
                 .setMachine(hold.getMachine())
-                .setPrice(createPrice(readiness.readyNanos()).computeTotal())
+                .setPrice(createPrice(readiness.getWaitNanos()).computeTotal())
                 .setPreparationRequired(readiness.preparationRequired())
-                .setReadyNanos(readiness.readyNanos())
+                .setReadyNanos(readiness.loadNanos())
+                .setQueueNanos(readiness.queueNanos())
                 .setRevision(previous != null ? previous.getRevision() + 1 : wasDeclined ? 1 : 0)
                 .setAccepted(hold.getState() == ReservationState.RESERVATION_STATE_AWARDED)
                 .build();
-        if (readiness.readyNanos() > 0 && policy.bidRevision()) {
+        if (readiness.loadNanos() > 0 && policy.bidRevision()) {
             coldBidsByHoldId.put(hold.getHoldId(), bid);
         }
         context.send(hold.getOrigin(), SiteMessage.newBuilder().setBid(bid));

@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
@@ -110,18 +111,18 @@ final class BidderSelector {
         return selection;
     }
 
-    /** Draws among the sites that have not been asked, and that report room on a machine with the model loaded. */
-    List<Peer> selectWarmBidders(Negotiation negotiation) {
+    /** Draws among the sites that have not been asked, and that {@code isEligible} accepts. */
+    List<Peer> selectFurtherBidders(Negotiation negotiation, Predicate<Peer> isEligible) {
         loadCandidates();
-        List<Peer> warm = new ArrayList<>();
+        List<Peer> sites = new ArrayList<>();
         for (Peer peer : candidates) {
-            if (negotiation.isWarm(peer) && negotiation.isWithinLimit(peer) && !negotiation.offers.containsKey(peer)) {
-                warm.add(peer);
+            if (isEligible.test(peer) && negotiation.isWithinLimit(peer) && !negotiation.offers.containsKey(peer)) {
+                sites.add(peer);
             }
         }
-        return warm.isEmpty()
-                ? warm
-                : drawBidders(negotiation, warm, policy.quietBidderCount()).bidders();
+        return sites.isEmpty()
+                ? sites
+                : drawBidders(negotiation, sites, policy.quietBidderCount()).bidders();
     }
 
     private void loadCandidates() {

@@ -9,7 +9,6 @@ import io.edgebid.core.ledger.Capacity;
 import io.edgebid.core.ledger.FreedWeights;
 import io.edgebid.core.ledger.ReservationTable;
 import io.edgebid.core.model.Machine;
-import io.edgebid.core.model.Readiness;
 import io.edgebid.core.model.Resources;
 import io.edgebid.core.model.ResourcesByMachine;
 import io.edgebid.core.model.SitePolicy;
@@ -21,8 +20,8 @@ import io.edgebid.core.proto.LoadReport;
 import io.edgebid.core.proto.MoveCause;
 import io.edgebid.core.proto.Quota;
 import io.edgebid.core.proto.Reservation;
-import io.edgebid.core.proto.ReservationOrBuilder;
 import io.edgebid.core.proto.TaskSpec;
+import io.edgebid.core.restore.RestoreQueues;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -170,11 +169,11 @@ public final class CapacityPolicy {
     /** Puts the reservation on the machine that has admitted {@code terms}. */
     public Reservation.Builder assignMachine(
             Reservation.Builder reservation, int machine, AnnouncementOrBuilder terms) {
-        return selector.getDevices().assignMachine(reservation, machine, terms.getFailures());
+        return selector.assignMachine(reservation, machine, terms.getFailures(), terms.getRestoreMs());
     }
 
-    public Readiness estimateReadiness(ReservationOrBuilder reservation) {
-        return selector.estimateReadiness(reservation);
+    public RestoreQueues getRestores() {
+        return selector.getRestores();
     }
 
     /** See {@link WorkerLeases#isAwaitingFirstReports}. */

@@ -25,6 +25,7 @@ import org.jspecify.annotations.Nullable;
  * @param targetMachine the only machine of {@code targetSite} that may take it; null for any
  * @param failures null if no execution of the task has failed
  * @param preferredSpec the working version, if {@code spec} may only take room that this cannot use; otherwise null
+ * @param restoreMs what the task has reported as the cost of its restore, or 0
  */
 public record Demand(
         TaskSpec spec,
@@ -34,7 +35,8 @@ public record Demand(
         @Nullable String targetSite,
         @Nullable Integer targetMachine,
         @Nullable FailureHistory failures,
-        @Nullable TaskSpec preferredSpec) {
+        @Nullable TaskSpec preferredSpec,
+        int restoreMs) {
     /** Higher priority first, then the tighter latency limit, which has fewer sites to choose from. */
     public static final Comparator<TaskSpec> URGENCY_ORDER =
             Comparator.comparingInt(TaskSpec::getPriority).reversed().thenComparingDouble(TaskSpec::getLatencyLimitMs);
@@ -62,7 +64,8 @@ public record Demand(
                 target == null ? null : target.getSite(),
                 submission.hasMachine() ? submission.getMachine() : null,
                 null,
-                null);
+                null,
+                0);
     }
 
     /** Returns the demand of an existing task that must leave its site. A return may only go to {@code origin}. */
@@ -75,7 +78,8 @@ public record Demand(
                 cause == MoveCause.MOVE_CAUSE_RETURN ? origin : null,
                 null,
                 task.hasFailures() ? task.getFailures() : null,
-                null);
+                null,
+                0);
     }
 
     /** The districts of a pending update bind the old version too. */
@@ -139,7 +143,8 @@ public record Demand(
                 targetSite,
                 targetMachine,
                 failures,
-                workingSpec.toBuilder().clearParameters().build());
+                workingSpec.toBuilder().clearParameters().build(),
+                restoreMs);
     }
 
     public boolean allowsSite(Site site) {
@@ -155,6 +160,7 @@ public record Demand(
                                 ? spec
                                 : spec.toBuilder().clearParameters().build())
                 .setRunning(sourceSite != null)
+                .setRestoreMs(restoreMs)
                 .setCause(cause);
         if (preferredSpec != null) {
             announcement.setPreferredSpec(preferredSpec);

@@ -39,9 +39,6 @@ public final class Manager {
     /** Further rounds would take processor time from requests that the origin is refusing without any. */
     private static final int MAX_OVERLOAD_ROUND_COUNT = 2;
 
-    /** A shorter load is hidden by the task's preparation, and is not worth another round. */
-    private static final long SLOW_LOAD = Cutovers.getDefaultMaxPreparation(MoveCause.MOVE_CAUSE_OFFLOAD);
-
     /** A negotiation that starts within this time of the previous one is part of a burst. */
     private static final long BURST_GAP = Timing.fromMillis(500);
 
@@ -233,7 +230,7 @@ public final class Manager {
         if (accepted != null) {
             if (isTooSlowToStart(accepted)) {
                 refuseAsOverloaded(negotiation);
-            } else if (accepted.bid.getReadyNanos() == 0 || !seekWarmBid(negotiation, accepted)) {
+            } else if (accepted.getReadiness().isImmediate() || !seekWarmBid(negotiation, accepted)) {
                 closeOffer(accepted);
                 negotiation.trace.setWinner(accepted);
                 finish(
@@ -318,7 +315,7 @@ public final class Manager {
     }
 
     /**
-     * Returns whether a cold bid must wait for sites that have reported warm room: those already asked, and one further
+     * Returns whether a bid with a load or a queue must wait for sites that have reported warm room: those already asked, and one further
      * round. It keeps its hold, and wins once half of the time for a decision has passed.
      */
     private boolean seekWarmBid(Negotiation negotiation, Offer cold) {
@@ -330,16 +327,22 @@ public final class Manager {
             long dueNanos = offer.getChangeNanos() + peers.getReplyTimeout(offer.peer);
             if (offer.getState() == Offer.State.ANNOUNCED
                     && dueNanos > context.getNowNanos()
-                    && negotiation.isWarm(offer.peer)) {
+                    && (negotiation.isWarm(offer.peer)
+                            || (negotiation.warmRoundStarted && offer.round == negotiation.roundCount))) {
                 scheduleReview(negotiation, Math.min(dueNanos, endNanos));
                 return true;
             }
         }
-        if (cold.bid.getReadyNanos() <= SLOW_LOAD || negotiation.warmRoundStarted) {
+        // A shorter wait is hidden by the task's preparation, and is not worth another round.
+        if (!Cutovers.isSlow(cold.getReadiness().getReadyNanos()) || negotiation.warmRoundStarted) {
             return false;
         }
         negotiation.warmRoundStarted = true;
-        List<Peer> bidders = selector.selectWarmBidders(negotiation);
+        List<Peer> bidders = selector.selectFurtherBidders(negotiation, negotiation::isWarm);
+        if (bidders.isEmpty() && cold.bid.getQueueNanos() > 0) {
+            // A site with a shorter queue does not report warm room either.
+            bidders = selector.selectFurtherBidders(negotiation, _ -> true);
+        }
         if (!bidders.isEmpty()) {
             announce(negotiation, bidders);
             scheduleReview(negotiation, endNanos);
@@ -392,7 +395,11 @@ public final class Manager {
 
     private void announce(Negotiation negotiation, List<Peer> bidders) {
         negotiation.roundCount++;
-        Announcement.Builder announcement = negotiation.demand.createAnnouncement();
+        Announcement.Builder announcement = negotiation
+                .demand
+                .createAnnouncement()
+                .setLoadNanos(modelDemand.getMeasuredLoadNanos(
+                        negotiation.demand.spec().getModel()));
         if (negotiation.lastResort) {
             announcement.setLastResort(true);
         }

@@ -1,6 +1,7 @@
 package io.edgebid.core.negotiation;
 
 import io.edgebid.core.model.Readiness;
+import io.edgebid.core.model.Timing;
 import io.edgebid.core.peer.Peer;
 import io.edgebid.core.proto.Announcement;
 import io.edgebid.core.proto.Attempt;
@@ -111,7 +112,11 @@ final class Offer {
     }
 
     Readiness getReadiness() {
-        return new Readiness(bid.getPreparationRequired(), bid.getReadyNanos());
+        return new Readiness(
+                bid.getPreparationRequired(),
+                bid.getReadyNanos(),
+                bid.getQueueNanos(),
+                Timing.fromMillis(announcement.getRestoreMs()));
     }
 
     Placement toPlacement() {

@@ -14,6 +14,7 @@ import io.edgebid.core.move.Input.Gone;
 import io.edgebid.core.move.Preconditions;
 import io.edgebid.core.move.Progress;
 import io.edgebid.core.move.Search;
+import io.edgebid.core.move.Search.Overrun;
 import io.edgebid.core.move.Search.Restriction;
 import io.edgebid.core.move.Task.Request;
 import io.edgebid.core.move.TaskReconciler;
@@ -143,18 +144,25 @@ public final class Origin implements SiteLeaseGrantor.Listener {
         if (busy || tasks.isFull()) {
             driver.publishRefusal(
                     draft,
-                    new Search(goal, spec, Restriction.NONE, request, firstSentNanos, firstSentNanos),
+                    new Search(goal, spec, Restriction.NONE, request, firstSentNanos, firstSentNanos, Overrun.FORCE),
                     null,
                     busy ? RefusalReason.REFUSAL_REASON_TASK_BUSY : RefusalReason.REFUSAL_REASON_OVERLOADED);
         } else {
-            driver.submitTask(draft, new Input.Requested(request, firstSentNanos, firstSentNanos));
+            driver.submitTask(draft, new Input.Requested(request, firstSentNanos, firstSentNanos, Overrun.FORCE));
         }
     }
 
     /** Moves a task off the site where it runs: to any other for an offload, and to this one for a recall. */
-    public void moveTask(TaskRecord task, MoveCause cause, OpenRequest open, long firstSentNanos, long cutoverNanos) {
+    public void moveTask(
+            TaskRecord task,
+            MoveCause cause,
+            OpenRequest open,
+            long firstSentNanos,
+            long cutoverNanos,
+            Overrun overrun) {
         Goal goal = codec.decodeGoal(cause, null, task.getPlacement().getSite(), null);
-        driver.reconcile(task, new Input.Requested(TaskCodec.decodeRequest(open, goal), firstSentNanos, cutoverNanos));
+        driver.reconcile(
+                task, new Input.Requested(TaskCodec.decodeRequest(open, goal), firstSentNanos, cutoverNanos, overrun));
     }
 
     /** Changes a task to {@code spec}, by a move that may stay at its site. {@code target} is null if any site will do. */
@@ -162,7 +170,9 @@ public final class Origin implements SiteLeaseGrantor.Listener {
             TaskRecord task, TaskSpec spec, @Nullable MoveTarget target, OpenRequest open, long firstSentNanos) {
         Goal goal = codec.decodeGoal(MoveCause.MOVE_CAUSE_UPDATE, spec, "", target);
         long cutoverNanos = firstSentNanos + Cutovers.getDefaultMaxPreparation(goal.cause());
-        driver.reconcile(task, new Input.Requested(TaskCodec.decodeRequest(open, goal), firstSentNanos, cutoverNanos));
+        driver.reconcile(
+                task,
+                new Input.Requested(TaskCodec.decodeRequest(open, goal), firstSentNanos, cutoverNanos, Overrun.FORCE));
     }
 
     /** Call it for each further copy of an open request: after a failover, a younger copy may have opened it. */

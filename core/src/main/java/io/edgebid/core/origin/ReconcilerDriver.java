@@ -224,6 +224,10 @@ final class ReconcilerDriver {
                         .setEndpoint(started.getEndpoint())
                         .setRoundCount(request.roundCount());
                 TaskVersions.findVersion(context.getLedger(), row).ifPresent(answer::setVersion);
+                if (start != Start.STARTED && row.getPreparation().getSourceRunning()) {
+                    long cutoverNanos = context.getLedger().getTasks().getCutoverNanos(row);
+                    answer.setCutoverNanos(Math.max(0, cutoverNanos - context.getNowNanos()));
+                }
                 requests.answer(
                         TaskCodec.encodeRequest(request),
                         ClientReply.newBuilder().setAnswer(answer).build());

@@ -142,7 +142,7 @@ public final class SiteFinder {
                             .setCause(demand.cause()));
             Allocation.Id id =
                     new Allocation.Id(context.getSiteId(), reservation.getAttemptId(), reservation.getHoldId());
-            award(open, id, machine, 0, capacity.estimateReadiness(reservation));
+            award(open, id, machine, 0, capacity.getRestores().estimateReadiness(reservation));
         }
         return open.localDecline == null;
     }
@@ -209,8 +209,19 @@ public final class SiteFinder {
                 target == null ? null : target.site(),
                 target == null ? null : target.machine(),
                 (goal.spec() == null && row.hasFailures()) || !open.avoidedMachines.isEmpty() ? failures.build() : null,
-                null);
+                null,
+                findRestoreMs(row));
         return search.restriction() == Restriction.YIELD_TO_STABLE ? demand.withPreferredSpec(row.getSpec()) : demand;
+    }
+
+    /** Only a task that runs here reports the cost of its restore to this site. */
+    private int findRestoreMs(TaskRecord row) {
+        Reservation local = context.isLocal(row.getPlacement().getSite())
+                ? context.getLedger()
+                        .getReservations()
+                        .findByHoldId(row.getPlacement().getHoldId())
+                : null;
+        return local == null ? 0 : capacity.getRestores().getRestoreMs(local);
     }
 
     private void handleResult(SiteSearch open, NegotiationResult result) {

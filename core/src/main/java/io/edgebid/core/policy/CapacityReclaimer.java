@@ -129,15 +129,17 @@ public final class CapacityReclaimer {
     }
 
     private Leaving findLeaving() {
-        List<Reservation> tasks =
-                evictions.listLeaving(evictions.getDefaultCutoverNanos(MoveCause.MOVE_CAUSE_MAKE_ROOM));
+        List<Reservation> tasks = evictions.listLeaving(
+                MoveCause.MOVE_CAUSE_MAKE_ROOM, evictions.getDefaultCutoverNanos(MoveCause.MOVE_CAUSE_MAKE_ROOM));
         Map<Integer, Resources> byMachine = new HashMap<>();
         tasks.stream()
                 .collect(Collectors.groupingBy(Reservation::getMachine))
                 .forEach((machine, hosted) ->
                         byMachine.put(machine, sumFreedResources(hosted).withoutUplink()));
         return new Leaving(
-                tasks, new ResourcesByMachine(sumFreedResources(tasks), byMachine), evictions.startChoice(tasks));
+                tasks,
+                new ResourcesByMachine(sumFreedResources(tasks), byMachine),
+                evictions.startChoice(tasks, EvictionChoice.Cost.IGNORED));
     }
 
     private Resources sumFreedResources(List<Reservation> tasks) {

@@ -1,6 +1,7 @@
 package io.edgebid.core.policy;
 
 import io.edgebid.core.leader.LeaderContext;
+import io.edgebid.core.model.Cutovers;
 import io.edgebid.core.model.Models;
 import io.edgebid.core.model.Resources;
 import io.edgebid.core.model.Timing;
@@ -22,18 +23,43 @@ import java.util.function.BiPredicate;
 
 /** Chooses which tasks leave a site. An instance serves one decision, since it caches what the load reports say. */
 final class EvictionChoice {
-    private record Ranked(Reservation reservation, boolean lacksDestination, boolean cold, double freedResources) {}
+    /** Estimates how long a task's preparation takes, at a site that has loaded its model if {@code warm}. */
+    @FunctionalInterface
+    interface Cost {
+        /** For moves that do not wait for their winners. */
+        Cost IGNORED = (_, _) -> 0;
 
-    /** Tasks with a destination, then the lowest priority, a warm destination, the fewest tasks, and the most sites to choose from. */
+        long estimatePreparationNanos(Reservation reservation, boolean warm);
+    }
+
+    /**
+     * @param slow its winner would miss the default deadline
+     * @param restoreSeconds rounded down, so that small costs leave the choice to the latency limit
+     */
+    private record Ranked(
+            Reservation reservation,
+            boolean lacksDestination,
+            boolean slow,
+            boolean cold,
+            double freedResources,
+            long restoreSeconds) {}
+
+    /**
+     * Tasks with a destination, then those that can be ready in time, the lowest priority, a warm destination, the most relief
+     * for the least work, and the most sites to choose from.
+     */
     private static final Comparator<Ranked> ORDER = Comparator.comparing(Ranked::lacksDestination)
+            .thenComparing(Ranked::slow)
             .thenComparingInt(ranked -> ranked.reservation().getSpec().getPriority())
             .thenComparing(Ranked::cold)
-            .thenComparingDouble(ranked -> -ranked.freedResources())
+            .thenComparingDouble(ranked -> -ranked.freedResources() / (1 + ranked.restoreSeconds()))
+            .thenComparingLong(Ranked::restoreSeconds)
             .thenComparingDouble(ranked -> -ranked.reservation().getSpec().getLatencyLimitMs());
 
     private final LeaderContext context;
     private final PeerTable peers;
     private final List<Reservation> leaving;
+    private final Cost cost;
     private final Map<TaskSpec, Optional<Peer>> nearestDestinationsByShape = new HashMap<>();
     /** For each model, the farthest site that each total of warm room needs. */
     private final Map<String, NavigableMap<Long, Peer>> warmSitesByModel = new HashMap<>();
@@ -41,7 +67,8 @@ final class EvictionChoice {
     /** The candidates, sorted at their first use. */
     private List<Peer> nearestFirst = List.of();
 
-    EvictionChoice(LeaderContext context, PeerTable peers, List<Reservation> leaving) {
+    EvictionChoice(LeaderContext context, PeerTable peers, List<Reservation> leaving, Cost cost) {
+        this.cost = cost;
         this.context = context;
         this.peers = peers;
         this.leaving = leaving;
@@ -53,10 +80,12 @@ final class EvictionChoice {
                 .map(candidate -> new Ranked(
                         candidate,
                         !hasDestination(candidate.getSpec()),
+                        /* slow= */ false,
                         /* cold= */ true,
                         FreedResources.estimateShare(context, candidate)
                                 .min(excess)
-                                .sumShares(excess)))
+                                .sumShares(excess),
+                        (long) Timing.toSeconds(cost.estimatePreparationNanos(candidate, /* warm= */ true))))
                 .sorted(ORDER)
                 .toList();
         // The best candidates of a model use up its warm room.
@@ -66,7 +95,13 @@ final class EvictionChoice {
             TaskSpec spec = ranked.reservation().getSpec();
             boolean warm = hasWarmDestination(spec, warmCountsByModel.getOrDefault(spec.getModel(), 0L));
             warmCountsByModel.merge(spec.getModel(), warm ? 1L : 0L, Long::sum);
-            reranked.add(new Ranked(ranked.reservation(), ranked.lacksDestination(), !warm, ranked.freedResources()));
+            reranked.add(new Ranked(
+                    ranked.reservation(),
+                    ranked.lacksDestination(),
+                    Cutovers.isSlow(cost.estimatePreparationNanos(ranked.reservation(), warm)),
+                    !warm,
+                    ranked.freedResources(),
+                    ranked.restoreSeconds()));
         }
         return reranked.stream().sorted(ORDER).map(Ranked::reservation).toList();
     }

@@ -36,10 +36,15 @@ public final class Evictions {
     /** An overloaded site finds new room elsewhere within this time. */
     private static final long MAX_RETRY_DELAY = Timing.fromMillis(4000);
 
-    private record OpenEviction(MoveCause cause, long sentNanos) {}
+    private record OpenEviction(MoveCause cause, long sentNanos, long cutoverNanos) {}
 
-    /** A winner is preparing the task, which stops by {@code cutoverNanos}. */
-    private record Notice(long cutoverNanos, long receivedNanos) {}
+    /**
+     * A winner is preparing the task, which stops by {@code cutoverNanos}.
+     *
+     * @param sheddingNanos the earliest cutover that an accepted eviction for the watermark has asked for, which a slow
+     *     winner postpones; or {@link Long#MAX_VALUE}
+     */
+    private record Notice(long cutoverNanos, long receivedNanos, long sheddingNanos) {}
 
     /** Includes the cause, since a move that makes room may use capacity that a background move was denied. */
     private record FailureKey(long holdId, MoveCause cause) {}
@@ -86,8 +91,16 @@ public final class Evictions {
             noticesByHoldId.remove(reservation.getHoldId());
         } else if (reservation != null) {
             long nowNanos = context.getNowNanos();
-            noticesByHoldId.put(reservation.getHoldId(), new Notice(nowNanos + notice.getRemainingNanos(), nowNanos));
             OpenEviction open = openByHoldId.remove(reservation.getHoldId());
+            Notice previous = noticesByHoldId.get(reservation.getHoldId());
+            long sheddingNanos = Math.min(
+                    open != null && open.cause() == MoveCause.MOVE_CAUSE_WATERMARK
+                            ? open.cutoverNanos()
+                            : Long.MAX_VALUE,
+                    previous == null ? Long.MAX_VALUE : previous.sheddingNanos());
+            noticesByHoldId.put(
+                    reservation.getHoldId(),
+                    new Notice(nowNanos + notice.getRemainingNanos(), nowNanos, sheddingNanos));
             if (open != null) {
                 failures.remove(new FailureKey(reservation.getHoldId(), open.cause()));
                 resizeWindow(1);
@@ -120,8 +133,8 @@ public final class Evictions {
     }
 
     /** {@code leaving} are the tasks that the choice can count on to leave anyway. */
-    EvictionChoice startChoice(List<Reservation> leaving) {
-        return new EvictionChoice(context, peers, leaving);
+    EvictionChoice startChoice(List<Reservation> leaving, EvictionChoice.Cost cost) {
+        return new EvictionChoice(context, peers, leaving, cost);
     }
 
     void evict(Reservation reservation, MoveCause cause) {
@@ -131,7 +144,7 @@ public final class Evictions {
     /** The task stops by {@code cutoverNanos} if it has a winner, also one that is preparing it already. */
     void evict(Reservation reservation, MoveCause cause, long cutoverNanos) {
         lastEvictionNanos = context.getNowNanos();
-        openByHoldId.put(reservation.getHoldId(), new OpenEviction(cause, context.getNowNanos()));
+        openByHoldId.put(reservation.getHoldId(), new OpenEviction(cause, context.getNowNanos(), cutoverNanos));
         context.send(
                 reservation.getOrigin(),
                 SiteMessage.newBuilder()
@@ -151,7 +164,7 @@ public final class Evictions {
         Failure failure = failures.get(new FailureKey(reservation.getHoldId(), cause));
         if (reservation.getState() != ReservationState.RESERVATION_STATE_CONFIRMED
                 || openByHoldId.containsKey(reservation.getHoldId())
-                || stopsBy(reservation.getHoldId(), cutoverNanos)
+                || isMovingFor(reservation.getHoldId(), cause, cutoverNanos)
                 || supervisor.isStopping(reservation)
                 || supervisor.isRelocating(reservation)
                 || (failure != null && context.getAge(failure.timeNanos()) < failure.retryDelayNanos())) {
@@ -195,12 +208,12 @@ public final class Evictions {
         failures.keySet().removeIf(key -> key.cause() == cause);
     }
 
-    /** Lists the tasks of the open evictions, and of the other moves that stop by {@code cutoverNanos}. */
-    List<Reservation> listLeaving(long cutoverNanos) {
+    /** Lists the tasks of the open evictions, and of the other moves that satisfy an eviction with these terms. */
+    List<Reservation> listLeaving(MoveCause cause, long cutoverNanos) {
         Set<Long> holdIds = new TreeSet<>(openByHoldId.keySet());
         supervisor.listSuspending().forEach(reservation -> holdIds.add(reservation.getHoldId()));
         noticesByHoldId.keySet().stream()
-                .filter(holdId -> stopsBy(holdId, cutoverNanos))
+                .filter(holdId -> isMovingFor(holdId, cause, cutoverNanos))
                 .forEach(holdIds::add);
         return holdIds.stream()
                 .flatMap(holdId -> Stream.ofNullable(reservations.findByHoldId(holdId)))
@@ -217,10 +230,15 @@ public final class Evictions {
     }
 
     /** An eviction and its notice each take time, so the origin's deadline is somewhat later than the one asked for. */
-    private boolean stopsBy(long holdId, long cutoverNanos) {
+    private boolean isMovingFor(long holdId, MoveCause cause, long cutoverNanos) {
         Notice notice = noticesByHoldId.get(holdId);
-        return notice != null
-                && notice.cutoverNanos() <= Math.max(cutoverNanos, context.getNowNanos()) + Timing.HANDOVER_BUDGET;
+        if (notice == null) {
+            return false;
+        }
+        long stopNanos = cause == MoveCause.MOVE_CAUSE_WATERMARK
+                ? Math.min(notice.cutoverNanos(), notice.sheddingNanos())
+                : notice.cutoverNanos();
+        return stopNanos <= Math.max(cutoverNanos, context.getNowNanos()) + Timing.HANDOVER_BUDGET;
     }
 
     long getDefaultCutoverNanos(MoveCause cause) {

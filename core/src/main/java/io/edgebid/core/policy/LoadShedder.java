@@ -49,7 +49,8 @@ public final class LoadShedder {
         List<Reservation> running = staying.stream()
                 .filter(reservation -> reservation.getExecutionId() != 0)
                 .toList();
-        for (Reservation reservation : evictions.startChoice(List.of()).rank(running, Resources.ZERO)) {
+        for (Reservation reservation :
+                evictions.startChoice(List.of(), EvictionChoice.Cost.IGNORED).rank(running, Resources.ZERO)) {
             if (excessCount > 0 && startMove(reservation)) {
                 excessCount--;
                 afterEach.run();

@@ -2,7 +2,9 @@ package io.edgebid.core.policy;
 
 import io.edgebid.core.health.FailureHistories;
 import io.edgebid.core.leader.LeaderContext;
+import io.edgebid.core.lease.WorkerCapabilities;
 import io.edgebid.core.ledger.Admission;
+import io.edgebid.core.ledger.TaskTable;
 import io.edgebid.core.model.Cutovers;
 import io.edgebid.core.model.Resources;
 import io.edgebid.core.model.SitePolicy;
@@ -15,10 +17,14 @@ import io.edgebid.core.origin.Origin;
 import io.edgebid.core.proto.MoveCause;
 import io.edgebid.core.proto.TaskRecord;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
+import java.util.Set;
 
-/** Returns this origin's remote tasks to it, at a limited rate, while it stays under its low watermark. */
+/**
+ * Returns this origin's remote tasks to it, at a limited rate, while it stays under its low watermark. Of tasks that
+ * cannot be prepared, it leaves only as many without service at once as a drain does.
+ */
 public final class ReturnPlanner {
 
     private final LeaderContext context;
@@ -26,7 +32,14 @@ public final class ReturnPlanner {
     private final SheddingState shedding;
     private final Origin origin;
     private final MoveScheduler scheduler;
+    private final WorkerCapabilities capabilities;
+    /** The returns that cannot be prepared, and whose task has not stopped yet. */
+    private final Set<String> stoppingTaskIds = new HashSet<>();
+
     private long dueNanos = Timing.NEVER;
+
+    /** The most tasks that have waited for a return at once, so that the returns do not slow down as they arrive. */
+    private int peakTaskCount;
 
     /** How many tasks may return now. The fraction carries over, so a rate may be under one a second. */
     private double allowance;
@@ -36,7 +49,9 @@ public final class ReturnPlanner {
             CapacityPolicy capacity,
             SheddingState shedding,
             Origin origin,
-            MoveScheduler scheduler) {
+            MoveScheduler scheduler,
+            WorkerCapabilities capabilities) {
+        this.capabilities = capabilities;
         this.context = context;
         this.capacity = capacity;
         this.shedding = shedding;
@@ -70,18 +85,47 @@ public final class ReturnPlanner {
                 .filter(task -> canReturn(task, room))
                 .sorted(Comparator.comparing(TaskRecord::getSpec, Demand.URGENCY_ORDER))
                 .toList();
+        int downCount = candidates.isEmpty() ? 0 : countTasksWithoutService();
+        peakTaskCount = candidates.isEmpty() ? 0 : Math.max(peakTaskCount, candidates.size() + downCount);
         Resources remainingRoom = room;
         for (TaskRecord task : candidates) {
-            Resources demand = allowance >= 1 && canReturn(task, remainingRoom) ? findNetDemand(task) : null;
-            if (demand != null && demand.fitsIn(remainingRoom)) {
+            if (allowance < 1
+                    || !canReturn(task, remainingRoom)
+                    || !(admitReturn(task) instanceof Admission.Admitted(int machine))) {
+                continue;
+            }
+            // The return adds model weights too, and ends the forwarding.
+            Resources demand = capacity.computeDemand(machine, task.getSpec())
+                    .getExcessOver(new Resources(0, 0, task.getSpec().getForwardingMbps()));
+            boolean preparable = capabilities.keepsModel(machine, task.getSpec().getModel());
+            if (demand.fitsIn(remainingRoom) && (preparable || downCount < Drainer.computeConcurrency(peakTaskCount))) {
                 long cutoverNanos =
                         context.getNowNanos() + Cutovers.getDefaultMaxPreparation(MoveCause.MOVE_CAUSE_RETURN);
                 origin.applyPolicy(task, new Input.Evicted(MoveCause.MOVE_CAUSE_RETURN, cutoverNanos), _ -> {});
                 afterEach.run();
                 remainingRoom = remainingRoom.minus(demand);
                 allowance--;
+                if (!preparable) {
+                    stoppingTaskIds.add(task.getSpec().getId());
+                    downCount++;
+                }
             }
         }
+    }
+
+    /** Counts the returns that are stopping or loading. As in a drain, one that never gets ready counts for a limited time. */
+    private int countTasksWithoutService() {
+        TaskTable tasks = context.getLedger().getTasks();
+        stoppingTaskIds.removeIf(taskId -> {
+            TaskRecord task = tasks.findLive(taskId);
+            return task == null || !(origin.isSearching(taskId) || task.hasPreparation());
+        });
+        return stoppingTaskIds.size()
+                + (int) tasks.listPlacedAt(context.getSiteId()).stream()
+                        .filter(task -> task.getPlacement().getCause() == MoveCause.MOVE_CAUSE_RETURN
+                                && !task.getPlacement().getReady()
+                                && context.getAge(tasks.getMoveNanos(task)) < Cutovers.MAX_PREPARATION)
+                        .count();
     }
 
     private boolean canReturn(TaskRecord task, Resources room) {
@@ -92,19 +136,11 @@ public final class ReturnPlanner {
                 && scheduler.findRefusalReason(task, MoveCause.MOVE_CAUSE_RETURN) == null;
     }
 
-    /** Returns what the return adds to the site, model weights included, or null if the site would decline it. */
-    private @Nullable Resources findNetDemand(TaskRecord task) {
+    private Admission admitReturn(TaskRecord task) {
+        String siteId = context.getSiteId();
         return capacity.admit(
-                                context.getSiteId(),
-                                Demand.ofTask(
-                                                task,
-                                                MoveCause.MOVE_CAUSE_RETURN,
-                                                context.getSiteId(),
-                                                context.getNowNanos())
-                                        .createAnnouncement())
-                        instanceof Admission.Admitted(int machine)
-                ? capacity.computeDemand(machine, task.getSpec())
-                        .getExcessOver(new Resources(0, 0, task.getSpec().getForwardingMbps()))
-                : null;
+                siteId,
+                Demand.ofTask(task, MoveCause.MOVE_CAUSE_RETURN, siteId, context.getNowNanos())
+                        .createAnnouncement());
     }
 }

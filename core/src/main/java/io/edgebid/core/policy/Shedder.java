@@ -216,14 +216,16 @@ public final class Shedder {
             this.duplicates = duplicates;
             this.replaced = Set.copyOf(duplicates.sources());
             this.cutoverNanos = evictions.getDefaultCutoverNanos(chooseUrgency(duplicates));
-            this.leaving = evictions.listLeaving(cutoverNanos).stream()
+            this.leaving = evictions.listLeaving(MoveCause.MOVE_CAUSE_WATERMARK, cutoverNanos).stream()
                     .filter(reservation -> !replaced.contains(reservation))
                     .toList();
         }
 
         EvictionChoice startChoice() {
-            return evictions.startChoice(Stream.concat(duplicates.sources().stream(), leaving.stream())
-                    .toList());
+            return evictions.startChoice(
+                    Stream.concat(duplicates.sources().stream(), leaving.stream())
+                            .toList(),
+                    capacity.getRestores()::estimatePreparationNanos);
         }
 
         Resources sumLeaving() {

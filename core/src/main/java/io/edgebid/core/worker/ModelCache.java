@@ -36,7 +36,7 @@ final class ModelCache {
     private final IntFunction<List<Assignment>> tasksByMachine;
     private final ServerLoads loads = new ServerLoads();
     private final Map<Integer, Integer> revisionsByMachine = new HashMap<>();
-    private final Map<ModelStore.Key, Long> loadNanosByKey = new HashMap<>();
+    private final Map<ModelStore.Key, Long> loadStartNanosByKey = new HashMap<>();
     /** The loads that wait for an unload to end. */
     private final Map<Integer, ModelInstruction> waitingLoadsByMachine = new TreeMap<>();
 
@@ -189,7 +189,10 @@ final class ModelCache {
                         .setModel(entry.key().model())
                         .addAllDeviceIds(entry.key().listDeviceIds())
                         .setMemoryMib(entry.memoryMib())
-                        .setLoadNanos(loadNanosByKey.getOrDefault(entry.key(), 0L))
+                        .setLoadNanos(Math.max(
+                                0,
+                                entry.loadedNanos()
+                                        - loadStartNanosByKey.getOrDefault(entry.key(), entry.loadedNanos())))
                         .setRemainingNanos(
                                 entry.state() == ModelStore.State.LOADED
                                         ? 0
@@ -204,11 +207,11 @@ final class ModelCache {
     private void recordChange(ModelStore.Entry entry, long nowNanos) {
         changedMachines.add(entry.key().machine());
         switch (entry.state()) {
-            case LOADING -> loadNanosByKey.put(entry.key(), Math.max(0, entry.loadedNanos() - nowNanos));
+            case LOADING -> loadStartNanosByKey.put(entry.key(), nowNanos);
             case LOADED -> urgent = true;
             case UNLOADING -> {}
             case UNLOADED -> {
-                loadNanosByKey.remove(entry.key());
+                loadStartNanosByKey.remove(entry.key());
                 loads.removeServer(entry.key());
             }
         }

@@ -36,7 +36,7 @@ final class PreparationRunner {
         }
     }
 
-    private final TaskExecutor executor;
+    private final RestoreScheduler restores;
     private final ModelCache models;
     private final BlobStore blobs;
     private final LongConsumer onChanged;
@@ -46,9 +46,15 @@ final class PreparationRunner {
     /** {@code onChanged} gets the time whenever there may be changes that no call of the worker has caused. */
     PreparationRunner(TaskExecutor executor, ModelCache models, BlobStore blobs, LongConsumer onChanged) {
         this.models = models;
-        this.executor = executor;
+        this.restores = new RestoreScheduler(executor);
         this.blobs = blobs;
         this.onChanged = onChanged;
+    }
+
+    /** Passes on the turns of preparations that were cancelled or are overdue. */
+    void step(long nowNanos) {
+        restores.startTurns(nowNanos);
+        preparations.values().forEach(this::updateStatus);
     }
 
     boolean hasChanges() {
@@ -146,7 +152,7 @@ final class PreparationRunner {
         Preparation preparation = new Preparation(assignment);
         preparations.put(assignment.getHoldId(), preparation);
         models.makeRoom(assignment, nowNanos);
-        preparation.execution = executor.prepare(
+        preparation.execution = restores.prepare(
                 assignment.toBuilder()
                         .setCheckpoint(assignment.getCheckpoint().toBuilder().clearBlob())
                         .build(),

@@ -211,6 +211,7 @@ final class RunningExecution {
                                 : runningTime.createCheckpoint(ByteString.EMPTY))
                 .setCheckpointRequestId(withState ? answeredRequestId : 0)
                 .setEndpoint(progress.endpoint())
+                .setRestoreMs(execution.getRestoreMs())
                 .setCompleted(hasCompleted())
                 .setNotReadyReason(progress.notReadyReason())
                 .build();

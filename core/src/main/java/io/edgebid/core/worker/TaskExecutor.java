@@ -86,6 +86,11 @@ public interface TaskExecutor {
 
         Progress getProgress();
 
+        /** Returns for how long a restore of its current state would occupy a device, or 0 if it does not say. */
+        default int getRestoreMs() {
+            return 0;
+        }
+
         /** Returns whether the time since the previous {@link #advance} is running time, as loading is not. */
         default boolean isWorking() {
             return true;

@@ -114,6 +114,7 @@ public final class Worker {
     public void step(long nowNanos) {
         models.step(nowNanos);
         executions.step(nowNanos);
+        preparations.step(nowNanos);
         markLateResults(nowNanos);
         saved.step(nowNanos);
         if (evacuation != null && !mayEvacuate(evacuation, nowNanos)) {

@@ -184,8 +184,8 @@ class TaskReconcilerTest {
                     || search.goal()
                             .isMetBy(new Allocation(
                                     id, 0, 0, search.goal().cause(), search.spec(), Phase.AWARDED, Contact.CURRENT))) {
-                inputs.add(new Input.Awarded(id, 0, 0, new Readiness(false, 0), 1));
-                inputs.add(new Input.Awarded(id, 0, 0, new Readiness(true, 1), 1));
+                inputs.add(new Input.Awarded(id, 0, 0, new Readiness(false, 0, 0, 0), 1));
+                inputs.add(new Input.Awarded(id, 0, 0, new Readiness(true, 1, 0, 0), 1));
             }
         }
         return inputs;
@@ -241,7 +241,8 @@ class TaskReconcilerTest {
         return new Input.Requested(
                 new Request(key, 0, RequestClass.REQUEST_CLASS_MOVE, goal, 0),
                 state.nowNanos(),
-                state.nowNanos() + Cutovers.getDefaultMaxPreparation(goal.cause()));
+                state.nowNanos() + Cutovers.getDefaultMaxPreparation(goal.cause()),
+                goal.cause() == MOVE_CAUSE_OFFLOAD ? Search.Overrun.WAIT : Search.Overrun.FORCE);
     }
 
     /** The caller stores the phase that the current allocation's host reports, before the reconciler gets that status. */

@@ -54,7 +54,7 @@ final class ChatHistory {
         return checkpoint.length <= NodeReports.MAX_CHECKPOINT_BYTES ? new String(checkpoint, UTF_8) : "";
     }
 
-    private long getSizeBytes() {
+    long getSizeBytes() {
         return prompt == null ? 0 : (long) prompt.length + reply.getContent().length();
     }
 }

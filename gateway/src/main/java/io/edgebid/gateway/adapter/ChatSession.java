@@ -26,6 +26,7 @@ final class ChatSession {
     private final SessionParameters parameters;
     private final ChatServer server;
     private final ServerProfile profile;
+    private final PrefillMeter prefills;
     private final NodeReports reports;
     private final ChatHistory history = new ChatHistory();
     private boolean serving;
@@ -33,11 +34,24 @@ final class ChatSession {
     /** A prefill, or the reply that goes to {@code stream}. */
     private ChatServer.@Nullable Call call;
 
+    /** Of {@code call}. */
+    private PrefillMeter.@Nullable Prefill prefill;
+
+    /** How much of the conversation the server has been sent. */
+    private long cachedBytes;
+
+    private long reportedRestoreMs;
     private @Nullable Channel stream;
     private String replyId = "";
 
     ChatSession(
-            String id, SessionParameters parameters, ChatServer server, ServerProfile profile, NodeReports reports) {
+            String id,
+            SessionParameters parameters,
+            ChatServer server,
+            ServerProfile profile,
+            PrefillMeter prefills,
+            NodeReports reports) {
+        this.prefills = prefills;
         this.id = id;
         this.parameters = parameters;
         this.server = server;
@@ -55,6 +69,7 @@ final class ChatSession {
         ServerRequests.requestStream(request.put("max_tokens", 1), profile.model());
         long startNanos = System.nanoTime();
         ObjectNode usage = request.objectNode();
+        startPrefill(checkpoint.length());
         call = server.streamCompletion(
                 request,
                 chunk -> {
@@ -64,6 +79,7 @@ final class ChatSession {
                 },
                 error -> {
                     call = null;
+                    endPrefill(error == null);
                     reports.log()
                             .accept("prefill for %s: %s in %d ms"
                                     .formatted(
@@ -117,6 +133,11 @@ final class ChatSession {
         if (!serving) {
             return;
         }
+        long restoreMs = prefills.estimatePrefillMs(Math.max(cachedBytes, history.getSizeBytes()));
+        if (restoreMs != reportedRestoreMs) {
+            reportedRestoreMs = restoreMs;
+            reports.sendReport("restore_ms", id, Long.toString(restoreMs));
+        }
         if (stream == null
                 && System.nanoTime() - idleSinceNanos >= TimeUnit.SECONDS.toNanos(parameters.idleTimeoutS())) {
             serving = false;
@@ -138,7 +159,9 @@ final class ChatSession {
                 endReply(ReplyEvent.INTERRUPTED);
             }
         });
+        cachedBytes = Math.max(cachedBytes, history.getSizeBytes());
         history.startTurn(request, prior);
+        startPrefill(history.getSizeBytes());
         if (history.isReportDue()) {
             reportCheckpoint();
         }
@@ -157,6 +180,7 @@ final class ChatSession {
         try {
             ReplyEvent event = translator.translateChunk(chunk);
             if (event != null && event.part() != null) {
+                endPrefill(/* completed= */ true);
                 history.getReply().addDelta(event.part().delta());
                 var _ = target.writeAndFlush(new DefaultHttpContent(formatLine(event)));
             }
@@ -175,7 +199,19 @@ final class ChatSession {
         }
     }
 
+    private void startPrefill(long sizeBytes) {
+        prefill = prefills.startPrefill(sizeBytes - cachedBytes);
+        cachedBytes = sizeBytes;
+    }
+
+    private void endPrefill(boolean completed) {
+        if (prefill != null) {
+            prefill.endPrefill(completed);
+        }
+    }
+
     private void cancelCall() {
+        endPrefill(/* completed= */ false);
         if (call != null) {
             call.cancelCall();
             call = null;

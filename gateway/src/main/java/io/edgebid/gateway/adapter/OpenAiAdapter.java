@@ -39,6 +39,7 @@ final class OpenAiAdapter implements Adapter {
     private final AdapterCertificate certificate = AdapterCertificate.generateCertificate();
     private final Map<String, ChatSession> sessionsById = new HashMap<>();
     private final Map<String, Channel> listenersById = new HashMap<>();
+    private final PrefillMeter prefills = new PrefillMeter(System::nanoTime);
     private final ChatServer server;
     private final NodeReports reports;
     private volatile @Nullable ServerProfile profile;
@@ -111,6 +112,7 @@ final class OpenAiAdapter implements Adapter {
                                 Json.UnknownKeys.IGNORE),
                         server,
                         requireNonNull(profile),
+                        prefills,
                         reports));
     }
 
@@ -132,6 +134,7 @@ final class OpenAiAdapter implements Adapter {
                 new SessionParameters(SessionParameters.computeDigest(key), 1),
                 server,
                 probed,
+                new PrefillMeter(System::nanoTime),
                 new NodeReports(_ -> {}, _ -> {}));
         loop.execute(session::startServing);
         Channel listener = Sockets.bindListener(

@@ -2,11 +2,14 @@ package io.edgebid.lab.check;
 
 import static java.util.Objects.requireNonNull;
 
+import io.edgebid.core.model.Timing;
+import io.edgebid.lab.record.HistoryLine;
 import io.edgebid.lab.recorder.LedgerLine;
 import io.edgebid.lab.recorder.LedgerLine.Cause;
+import io.edgebid.lab.scenario.WorkloadEvent.Offload;
+import io.edgebid.lab.scenario.WorkloadEvent.Shed;
 import io.edgebid.lab.scenario.WorkloadEvent.Submit;
-import java.util.stream.IntStream;
-import java.util.stream.LongStream;
+import java.util.Objects;
 
 /** Says until when a move may keep both its source's and its winner's capacity. */
 public record CutoverDeadlines(RunIndex run) {
@@ -26,6 +29,19 @@ public record CutoverDeadlines(RunIndex run) {
                 + run.getClockErrorUs();
     }
 
+    /** The same for a placed offload, whose answer may name a later cutover unless it is part of a shed. */
+    long computeReleaseDeadlineUs(HistoryLine offload) {
+        Double cutoverInS = offload.answer().cutoverInS();
+        long namedUs = cutoverInS == null ? 0 : Math.round(1e6 * cutoverInS);
+        if (namedUs <= MAX_PREPARATION_US || isPartOfShed(offload)) {
+            return computeReleaseDeadlineUs(offload.scheduledUs());
+        }
+        // The origin counts on its own clock.
+        long preparationUs = Math.round(Math.min(namedUs, MAX_BACKGROUND_PREPARATION_US) / Timing.MIN_CLOCK_RATE);
+        return computeReleaseDeadlineUs(
+                requireNonNull(offload.answer().answeredUs()) + preparationUs - MAX_PREPARATION_US);
+    }
+
     /** Returns whether, at the end of the run, {@code commitment} is that of a winner which may still wait for the task. */
     boolean isPreparingAtEnd(TaskTimeline task, Reservation commitment) {
         long endUs = run.getEndUs();
@@ -38,7 +54,11 @@ public record CutoverDeadlines(RunIndex run) {
                         && execution.endUs() > commitment.getStartUs());
         return isUnused
                 && task.executions().stream().anyMatch(run::isRunningAtEnd)
-                && endUs <= computeReleaseDeadlineUs(findWaitEndUs(task, commitment));
+                && (endUs <= computeReleaseDeadlineUs(findWaitEndUs(task, commitment))
+                        || task.requests().stream()
+                                .anyMatch(request -> request.event() instanceof Offload
+                                        && request.answer().isPlaced()
+                                        && endUs <= computeReleaseDeadlineUs(request)));
     }
 
     /** A move that can wait does so for its model, and then has as long as an offload to restore the state. */
@@ -50,7 +70,7 @@ public record CutoverDeadlines(RunIndex run) {
                 || !(line.cause() == Cause.RETURN
                         || line.cause() == Cause.RECALL
                         || line.cause() == Cause.DRAIN
-                        || (line.cause() == Cause.WATERMARK && lacksMachine(task, new Interval(startUs, startUs))))) {
+                        || line.cause() == Cause.WATERMARK)) {
             return startUs;
         }
         long loadedUs = run.streamResidencies(commitment.site(), requireNonNull(line.machine()), submit.model())
@@ -61,37 +81,13 @@ public record CutoverDeadlines(RunIndex run) {
         return Math.clamp(loadedUs, startUs, startUs + MAX_BACKGROUND_PREPARATION_US);
     }
 
-    /** Returns whether the task's site can have been shedding only for lack of the machines that were draining or down. */
-    private boolean lacksMachine(TaskTimeline task, Interval moment) {
-        SpareCapacity capacity = new SpareCapacity(run);
-        return task.findExecutionBefore(moment.startUs())
-                .map(Execution::site)
-                .filter(site -> !capacity.getLoad(site, moment, _ -> true).isAboveHighWatermark())
-                .filter(site -> IntStream.range(
-                                0, run.getDirectory().getSite(site).machines().size())
-                        .anyMatch(machine -> !isUsable(site, machine, moment)))
-                .filter(site -> wasOverloadedWithoutMachines(site, moment))
-                .filter(site -> !capacity.getLoad(site, moment, machine -> isUsable(site, machine, moment))
-                        .isBelowLowWatermark())
-                .isPresent();
-    }
-
-    /** Shedding begins above the high watermark, and each release may end it. So the load peaked just before one, or at {@code moment}. */
-    private boolean wasOverloadedWithoutMachines(String site, Interval moment) {
-        SpareCapacity capacity = new SpareCapacity(run);
-        return LongStream.concat(
-                        run.getReservations(site).stream().mapToLong(reservation -> reservation.getEndUs() - 1),
-                        LongStream.of(moment.startUs()))
-                .filter(timeUs -> timeUs <= moment.startUs())
-                .sorted()
-                .anyMatch(timeUs -> capacity.getLoad(
-                                site, new Interval(timeUs, timeUs), machine -> isUsable(site, machine, moment))
-                        .isAboveHighWatermark());
-    }
-
-    private boolean isUsable(String site, int machine, Interval moment) {
-        return !run.getDrains().mayBeDraining(site, machine, moment)
-                && run.getFaults().listMachineOutages(site, machine).stream()
-                        .noneMatch(outage -> outage.overlaps(moment));
+    /** The history has a shed's results as offloads with the times of the shed. */
+    private boolean isPartOfShed(HistoryLine offload) {
+        return run.getRecord().history().stream()
+                .anyMatch(line -> line.event() instanceof Shed shed
+                        && shed.site().equals(((Offload) offload.event()).site())
+                        && line.scheduledUs() == offload.scheduledUs()
+                        && Objects.equals(
+                                line.answer().answeredUs(), offload.answer().answeredUs()));
     }
 }

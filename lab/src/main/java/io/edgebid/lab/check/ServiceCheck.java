@@ -47,7 +47,7 @@ record ServiceCheck(RunIndex run, Consumer<Violation> violations) {
     }
 
     private void checkRelease(TaskTimeline task, Submit submit, HistoryLine offload, long releaseUs) {
-        long deadlineUs = new CutoverDeadlines(run).computeReleaseDeadlineUs(offload.scheduledUs());
+        long deadlineUs = new CutoverDeadlines(run).computeReleaseDeadlineUs(offload);
         Interval move = new Interval(offload.scheduledUs(), deadlineUs);
         if (Math.min(releaseUs, run.getEndUs()) > deadlineUs
                 && !new PendingMove(task, offload, run.getClockErrorUs()).mayBeReplaced(run, deadlineUs)

@@ -64,11 +64,14 @@ public record HistoryLine(WorkloadEvent event, long scheduledUs, Answer answer, 
             @Nullable Integer roundCount,
 
             @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
-            List<PlacementAnswer.Candidate> candidates) {
-        public static final Answer NONE = new Answer(null, null, null, null, null, null, null, null, null, null);
+            List<PlacementAnswer.Candidate> candidates,
+
+            @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
+            Double cutoverInS) {
+        public static final Answer NONE = new Answer(null, null, null, null, null, null, null, null, null, null, null);
 
         public static Answer of(long answeredUs, RequestOutcome outcome, @Nullable String reason) {
-            return new Answer(answeredUs, outcome, null, null, null, reason, null, null, null, null);
+            return new Answer(answeredUs, outcome, null, null, null, reason, null, null, null, null, null);
         }
 
         public static Answer of(long answeredUs, PlacementAnswer answer) {
@@ -82,7 +85,8 @@ public record HistoryLine(WorkloadEvent event, long scheduledUs, Answer answer, 
                     answer.machine(),
                     answer.fencingToken(),
                     answer.roundCount(),
-                    answer.candidates());
+                    answer.candidates(),
+                    answer.cutoverInS());
         }
 
         /** Returns whether the client knows if the request took effect. */

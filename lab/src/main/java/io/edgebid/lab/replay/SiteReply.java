@@ -33,7 +33,7 @@ public sealed interface SiteReply {
                     case PENDING, RUNNING, UNRECOGNIZED -> RequestOutcome.UNKNOWN;
                 };
                 yield new HistoryLine.Answer(
-                        answeredUs, outcome, status.site(), null, null, null, null, null, null, null);
+                        answeredUs, outcome, status.site(), null, null, null, null, null, null, null, null);
             }
             case Failure(Problem problem) -> {
                 // Only a client error is certain to have changed nothing.

@@ -278,6 +278,11 @@ public final class ProcessModel {
         }
 
         @Override
+        public int getRestoreMs() {
+            return execution.getRestoreMs();
+        }
+
+        @Override
         public boolean isWorking() {
             return execution.isWorking();
         }

@@ -111,6 +111,11 @@ public final class StateRecorder {
         }
 
         @Override
+        public int getRestoreMs() {
+            return execution.getRestoreMs();
+        }
+
+        @Override
         public boolean isWorking() {
             return execution.isWorking();
         }

@@ -46,7 +46,7 @@ class DurabilityCheckTest extends CheckerFixture {
         record.addSubmit(
                         1000,
                         "a",
-                        new Answer(1_030_000L, RequestOutcome.PLACED, HOST, true, null, null, 0, 7L, 1, null))
+                        new Answer(1_030_000L, RequestOutcome.PLACED, HOST, true, null, null, 0, 7L, 1, null, null))
                 .addCommitment("a", HOST, machine, 1025, END_MS)
                 .addExecution("a", HOST, machine, startMs, END_MS, null, fencingToken);
         assertBrokenRules(Rule.PLACED_WITHOUT_START);

@@ -4,7 +4,7 @@ import static io.edgebid.lab.record.RecordBuilder.createPlaced;
 import static io.edgebid.lab.record.RecordBuilder.createPreparing;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.edgebid.core.model.SitePolicy;
+import io.edgebid.api.PlacementAnswer;
 import io.edgebid.lab.record.HistoryLine.Answer;
 import io.edgebid.lab.record.RecordBuilder;
 import io.edgebid.lab.record.RequestOutcome;
@@ -145,7 +145,14 @@ class PreparedMoveCheckTest extends CheckerFixture {
     }
 
     @ParameterizedTest
-    @CsvSource({"DRAIN, 30000,", "DRAIN, 20000,", "DRAIN, 18000, CAPACITY_LEAK", "WATERMARK, 30000, CAPACITY_LEAK"})
+    @CsvSource({
+        "DRAIN, 30000,",
+        "DRAIN, 20000,",
+        "DRAIN, 18000, CAPACITY_LEAK",
+        "WATERMARK, 30000,",
+        "WATERMARK, 18000, CAPACITY_LEAK",
+        "OFFLOAD, 30000, CAPACITY_LEAK"
+    })
     void letsOnlyABackgroundMoveWaitForItsModel(Cause cause, long loadedMs, Rule expectedRule) {
         record.addPreload("a", 0, END_MS, null)
                 .setCause(cause)
@@ -157,22 +164,23 @@ class PreparedMoveCheckTest extends CheckerFixture {
         assertBrokenRules(expectedRule == null ? new Rule[0] : new Rule[] {expectedRule, expectedRule});
     }
 
-    /** The task takes a sixth of its site, and a quarter without one machine. */
+    /** The source stops 19 s after the offload. */
     @ParameterizedTest
-    @CsvSource({"0.22, 0.2, 0", "0.19, 0.1, 2", "0.9, 0.8, 2", "0.9, 0.2, 2"})
-    void letsAShedWaitForItsModelOnlyIfAMissingMachineCausedIt(
-            double highWatermark, double lowWatermark, int expectedCount) {
-        record.setPolicyOfEverySite(new SitePolicy(highWatermark, lowWatermark, null, null, null, null, null))
-                .addPreload("a", 0, END_MS, null)
-                .addCrash(ORIGIN, 2, 500, 5000)
-                .setCause(Cause.WATERMARK)
-                .addCommitment("a", HOST, 0, 1000, END_MS)
-                .addCommitment("a", ORIGIN, null, 1010, END_MS)
-                .addEmptyLog()
-                .addModel("detector", 100, HOST, 0, 1000, END_MS, END_MS);
+    @CsvSource({", false, 1", "16, false, 1", "18, false, 0", "18, true, 1"})
+    void holdsAnOffloadToTheDeadlineOfItsAnswerUnlessItIsPartOfAShed(
+            Double cutoverInS, boolean shed, int expectedCount) {
+        record.addPreload("a", 0, 20_000, Reason.SUSPENDED).addReady(500);
+        if (shed) {
+            record.addRequest(new Shed(1000.0, ORIGIN, 1), Answer.of(1_100_000, RequestOutcome.OK, null));
+        }
+        PlacementAnswer answer =
+                PlacementAnswer.createDelayed("a", PlacementAnswer.DELAY_PREPARING, cutoverInS, HOST, 0, 10, 1, null);
+        record.addRequest(new Offload(1000.0, "a", ORIGIN), Answer.of(1_100_000, answer))
+                .addRun("a", HOST, 0, 20_020, END_MS, null);
+
         assertThat(Checker.findViolations(record.build()))
                 .extracting(Violation::rule)
-                .filteredOn(rule -> rule == Rule.CAPACITY_LEAK)
+                .filteredOn(rule -> rule == Rule.SOURCE_RELEASE_LATE)
                 .hasSize(expectedCount);
     }
 

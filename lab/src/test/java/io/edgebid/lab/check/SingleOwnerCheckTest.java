@@ -90,8 +90,8 @@ class SingleOwnerCheckTest extends CheckerFixture {
     })
     void allowsLateStopOnlyIfCancellingAtDisconnectedHost(
             RequestOutcome outcome, boolean namesHost, double cutMs, long stopMs, int expectedCount) {
-        Answer answer =
-                new Answer(2_200_000L, outcome, namesHost ? HOST : null, null, null, null, null, null, null, null);
+        Answer answer = new Answer(
+                2_200_000L, outcome, namesHost ? HOST : null, null, null, null, null, null, null, null, null);
         record.addSubmit(0, "a", createPlaced(0, HOST, true))
                 .addRun("a", HOST, 0, 0, stopMs, Reason.CANCELLED)
                 .addPartition(HOST, cutMs, 5000)
@@ -107,7 +107,7 @@ class SingleOwnerCheckTest extends CheckerFixture {
                 .addPreload("a", 0, stopMs, Reason.CANCELLED)
                 .addRequest(
                         new Cancel(1000.0, "a", ORIGIN),
-                        new Answer(2_200_000L, outcome, ORIGIN, null, null, null, null, null, null, null));
+                        new Answer(2_200_000L, outcome, ORIGIN, null, null, null, null, null, null, null, null));
         assertBrokenRules(
                 Collections.nCopies(expectedCount, Rule.RUN_AFTER_CANCELLATION).toArray(Rule[]::new));
     }
@@ -130,6 +130,7 @@ class SingleOwnerCheckTest extends CheckerFixture {
                                 null,
                                 null,
                                 null,
+                                null,
                                 null));
         assertBrokenRule(expectedRule);
     }
@@ -145,6 +146,7 @@ class SingleOwnerCheckTest extends CheckerFixture {
                                 2_200_000L,
                                 RequestOutcome.CANCELLING,
                                 ORIGIN,
+                                null,
                                 null,
                                 null,
                                 null,
@@ -278,7 +280,17 @@ class SingleOwnerCheckTest extends CheckerFixture {
                 .addRequest(
                         new Cancel(1000.0, "a", ORIGIN),
                         new Answer(
-                                2_200_000L, RequestOutcome.CANCELLING, HOST, null, null, null, null, null, null, null));
+                                2_200_000L,
+                                RequestOutcome.CANCELLING,
+                                HOST,
+                                null,
+                                null,
+                                null,
+                                null,
+                                null,
+                                null,
+                                null,
+                                null));
         assertBrokenRules(Stream.ofNullable(expectedRule).toArray(Rule[]::new));
     }
 }

@@ -112,7 +112,7 @@ class CutoverFaultTest extends AbstractCutoverTest {
     void deadlineSurvivesAFailover() {
         startReadyTask(createChat(), HOST);
         double startMillis = city.getTimeMillis();
-        city.offloadTask(ORIGIN, TASK);
+        city.awaitAnswer(startOffload(TASK, 9000));
         city.advanceMillis(5000);
 
         city.getLeader(ORIGIN).cutPower();
@@ -125,7 +125,7 @@ class CutoverFaultTest extends AbstractCutoverTest {
     void deadlineSurvivesTheLossOfTheWinner() {
         startReadyTask(createChat(), HOST, SPARE);
         double startMillis = city.getTimeMillis();
-        String winner = city.offloadTask(ORIGIN, TASK).getSite();
+        String winner = city.awaitAnswer(startOffload(TASK, 9000)).getSite();
         city.advanceMillis(2000);
 
         city.partitionSites(winner);

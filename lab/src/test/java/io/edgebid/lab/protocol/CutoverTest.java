@@ -68,11 +68,11 @@ class CutoverTest extends AbstractCutoverTest {
     }
 
     @Test
-    void offloadIsForcedAfterNineSeconds() {
+    void offloadIsForcedAtTheDeadlineThatItSets() {
         startReadyTask(createChat(), HOST);
         double startMillis = city.getTimeMillis();
 
-        city.offloadTask(ORIGIN, TASK);
+        city.awaitAnswer(startOffload(TASK, 9000));
         city.advanceMillis(9300);
 
         assertThat(getFirstStopMillis() - startMillis).isBetween(MIN_CUTOVER_MILLIS, 9200.0);

@@ -38,7 +38,7 @@ class LostWinnerTest extends AbstractCutoverTest {
     @ValueSource(ints = {7200, 8000, 8400})
     void cutoverIsNotForcedOntoASilentWinner(int delayMillis) {
         startReadyTask(createChat(), HOST, SPARE);
-        Answer answer = city.offloadTask(ORIGIN, TASK);
+        Answer answer = city.awaitAnswer(startOffload(TASK, 9000));
         city.advanceMillis(delayMillis);
 
         city.listNodes(answer.getSite()).forEach(SimulatedNode::cutPower);
@@ -51,7 +51,7 @@ class LostWinnerTest extends AbstractCutoverTest {
     @ValueSource(ints = {5000, 6500, 7500})
     void waitForALostWinnerEndsAtTheCutoverDeadline(int delayMillis) {
         startReadyTask(createChat(), HOST, SPARE);
-        Answer answer = city.offloadTask(ORIGIN, TASK);
+        Answer answer = city.awaitAnswer(startOffload(TASK, 9000));
         city.advanceMillis(delayMillis);
 
         city.listNodes(answer.getSite()).forEach(SimulatedNode::cutPower);

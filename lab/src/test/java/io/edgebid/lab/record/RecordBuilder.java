@@ -89,7 +89,8 @@ public final class RecordBuilder {
     }
 
     public static Answer createPlaced(long answeredMs, String host, boolean started) {
-        return new Answer(answeredMs * 1000, RequestOutcome.PLACED, host, started, null, null, null, null, 1, null);
+        return new Answer(
+                answeredMs * 1000, RequestOutcome.PLACED, host, started, null, null, null, null, 1, null, null);
     }
 
     public static Answer createPreparing(long answeredMs, String host) {
@@ -103,6 +104,7 @@ public final class RecordBuilder {
                 null,
                 null,
                 1,
+                null,
                 null);
     }
 

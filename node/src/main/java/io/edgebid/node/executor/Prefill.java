@@ -14,5 +14,10 @@ interface Prefill {
     /** Runs {@code onEnded} on the loop at the end of the remaining work, unless that has ended by {@code nowNanos}. */
     void notifyAtEnd(long nowNanos, Runnable onEnded);
 
+    /** Returns for how long {@code tokenCount} would keep other tasks' prefills waiting. */
+    default long estimateSharedNanos(long tokenCount) {
+        return 0;
+    }
+
     default void cancel() {}
 }

@@ -104,6 +104,11 @@ final class PrefillScheduler {
         }
 
         @Override
+        public long estimateSharedNanos(long tokenCount) {
+            return toNanos(tokenCount);
+        }
+
+        @Override
         public void cancel() {
             onEnded = () -> {};
             if (remainingNanos > 0) {

@@ -5,6 +5,8 @@ import static io.edgebid.core.proto.ExecutionPhase.EXECUTION_PHASE_STARTED;
 import static io.edgebid.core.proto.ExecutionPhase.EXECUTION_PHASE_STOPPED;
 
 import com.google.protobuf.ByteString;
+import io.edgebid.core.model.Cutovers;
+import io.edgebid.core.model.Timing;
 import io.edgebid.core.proto.Assignment;
 import io.edgebid.core.proto.TaskSpec;
 import io.edgebid.core.worker.TaskExecutor.Execution;
@@ -67,6 +69,12 @@ final class SimulatedExecution implements Execution {
     @Override
     public Progress getProgress() {
         return progress;
+    }
+
+    @Override
+    public int getRestoreMs() {
+        long restoreNanos = Math.min(instance.estimateRestoreNanos(countResults()), Cutovers.MAX_PREPARATION);
+        return (int) Math.ceil(Timing.toMillis(restoreNanos));
     }
 
     @Override

@@ -94,8 +94,7 @@ final class SimulatedInstance {
         long previousResultCount = resultCount;
         long previousVersion = version;
         readState(state);
-        long totalTokenCount =
-                work.contextTokens() > 0 ? work.contextTokens() : profile.countPrefillTokens(0, resultCount);
+        long totalTokenCount = countContextTokens(resultCount);
         if (!restored || resultCount < previousResultCount || version < previousVersion) {
             prefill.restart(totalTokenCount, nowNanos);
         } else {
@@ -105,10 +104,19 @@ final class SimulatedInstance {
         prefill.notifyAtEnd(nowNanos, onReady);
     }
 
+    /** Returns for how long the restore of a state with {@code stateResultCount} would occupy a machine like this one. */
+    long estimateRestoreNanos(long stateResultCount) {
+        return prefill.estimateSharedNanos(countContextTokens(stateResultCount));
+    }
+
     void release() {
         prefill.cancel();
         model.release();
         slotReleaser.run();
+    }
+
+    private long countContextTokens(long stateResultCount) {
+        return work.contextTokens() > 0 ? work.contextTokens() : profile.countPrefillTokens(0, stateResultCount);
     }
 
     private void readState(ByteString state) {

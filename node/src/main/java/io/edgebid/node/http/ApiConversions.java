@@ -18,6 +18,7 @@ import io.edgebid.api.TaskKind;
 import io.edgebid.api.TaskState;
 import io.edgebid.api.TaskStatus;
 import io.edgebid.api.TaskSubmission;
+import io.edgebid.core.model.Timing;
 import io.edgebid.core.negotiation.DryRun;
 import io.edgebid.core.proto.Answer;
 import io.edgebid.core.proto.CandidateView;
@@ -133,6 +134,9 @@ public final class ApiConversions {
                         : PlacementAnswer.createDelayed(
                                 answer.getTaskId(),
                                 toDelay(answer.getPreparing()),
+                                answer.hasCutoverNanos()
+                                        ? Math.ceil(Timing.toMillis(answer.getCutoverNanos())) / 1000
+                                        : null,
                                 answer.getSite(),
                                 answer.getMachine(),
                                 answer.getRttMs(),

@@ -2,6 +2,8 @@ package io.edgebid.node.executor.control;
 
 import com.google.protobuf.ByteString;
 import io.edgebid.core.model.Checkpoints;
+import io.edgebid.core.model.Cutovers;
+import io.edgebid.core.model.Timing;
 import io.edgebid.core.proto.ExecutionPhase;
 import io.edgebid.core.worker.TaskExecutor.Progress;
 import io.edgebid.node.config.ProcessExecutorConfig;
@@ -17,6 +19,7 @@ public final class TaskReports {
     private volatile String checkpointError = "";
     private volatile String endpoint;
     private volatile boolean completed;
+    private volatile int restoreMs;
     private boolean hasReportedReady;
 
     /** Called on the thread that reads. */
@@ -44,6 +47,7 @@ public final class TaskReports {
         switch (report.name()) {
             case "ready" -> handleReady(report.getText());
             case "checkpoint" -> handleCheckpoint(report.value(), report.torn());
+            case "restore_ms" -> handleRestoreCost(report.getText());
             case "heartbeat" -> {}
             case "completed" -> {
                 completed = true;
@@ -60,6 +64,10 @@ public final class TaskReports {
         } catch (IOException e) {
             dropCheckpoint("cannot read its checkpoint_file: " + e.getMessage());
         }
+    }
+
+    public int getRestoreMs() {
+        return restoreMs;
     }
 
     public boolean hasCompleted() {
@@ -120,6 +128,14 @@ public final class TaskReports {
         if (!hasReportedReady) {
             listener.onReady();
             hasReportedReady = true;
+        }
+    }
+
+    private void handleRestoreCost(String text) {
+        if (text.matches("\\d{1,18}(\\.\\d*)?")) {
+            restoreMs = (int) Math.ceil(Math.min(Double.parseDouble(text), Timing.toMillis(Cutovers.MAX_PREPARATION)));
+        } else {
+            listener.logLine("report ignored: restore_ms must be a decimal number of milliseconds, 0 or more");
         }
     }
 

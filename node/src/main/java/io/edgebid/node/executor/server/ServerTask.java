@@ -194,6 +194,11 @@ public final class ServerTask implements PreparedExecution, TaskExecutor.Executi
     }
 
     @Override
+    public synchronized int getRestoreMs() {
+        return reports.getRestoreMs();
+    }
+
+    @Override
     public synchronized boolean isWorking() {
         return ready && failure.isEmpty() && requireNonNull(server).getHealth().isWorking();
     }
