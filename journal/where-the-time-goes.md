@@ -91,6 +91,54 @@ The median host was 31% busy, and the busiest 47%. Of the 300 slowest answers, 1
 80 an origin's leader that was over 70% busy, and 63 a further round. **One site won 176 of them, with 5% of all requests**: its leader's host lost 61%, and its syncs took 12 ms.
 The last tasks to become ready were late requests (122) and chats that had to prefill (71).
 
+## The baseline with state: `metro-small` on one host
+
+14 sites, 128 processes and 5,276 tasks with state; 2,000 requests from three sites in 2 s. One otherwise idle virtual host of 32 cores (AMD EPYC) and one disk,
+the compact JVM profile, `--processes-per-site all --idle-s 20`. The two builds ran alternately, three times each. One run of the first hit our limit of 140 s
+while it built its AOT cache, and has no figures. No run had a violation.
+
+- **0.5.0's protocol** is that release with the laboratory's new keys, and so with the client's throttle.
+- **One limiter** is a662a4e8: no throttle, the reconciler, and states paced by the uplink, but still as whole blobs.
+
+| | 0.5.0's protocol | One limiter |
+|---|---|---|
+| Placed share | 68.9%; 74.0% | 94.8% in each |
+| Refused as `overloaded`; as `checkpoint_too_large` | 544, 434; 78, 86 | 0; 105 in each |
+| Wait p50, ms | 221; 223 | 245; 205; 410 |
+| Wait p99, ms | 611; 587, and 2,000 with penalties | 1,046; 758; 1,091 |
+| Its limit, from each run's own syncs and placeable tasks | 53; 55 | 85; 89; 148 |
+| Service gap p99, ms | 538; 396 | 1,044; 641; 1,918 |
+| Its limit | 22; 24 | 34; 37; 76 |
+| Source release p99, ms | 5,320; 3,238 | 5,518; 5,102; 7,470 |
+| Bytes per byte of the 66 MiB moved: between sites | Not counted | 3.6; 3.2; 5.0 |
+| Within sites | | 39; 38; 55 |
+| Written | | 58; 56; 83 |
+
+The next two tables are of the second run of each that has figures, which for the newer build is its best.
+
+| Phase, ms | 0.5.0: p50; p99 | Half; 90%; last | One limiter: p50; p99 | Half; 90%; last |
+|---|---|---|---|---|
+| Winner's hold | 49; 478 | 1,841; 1,991; 1,991 | 47; 98 | 1,874; 1,994; 2,018 |
+| Winner's commit | 143; 536 | 1,948; 2,050; 2,050 | 140; 390 | 1,965; 2,072; 2,190 |
+| Answered | 223; 587 | 2,045; 2,075; 2,075 | 205; 758 | 2,240; 2,577; 2,577 |
+| Source stopped | 75; 3,056 | 3,670; 5,304; 5,421 | 84; 4,907 | 5,634; 5,998; 6,066 |
+| Ready | 178; 3,069 | 3,204; 4,745; 6,770 | 167; 4,925 | 5,322; 5,962; 6,129 |
+| Source released | 264; 3,237 | 3,690; 5,617; 5,617 | 320; 5,102 | 5,703; 6,188; 6,188 |
+
+| Until 90% were answered, % of the time | Computing | Sending | Waiting for a core | GC pause | Idle | Disk busy | Mean sync, ms |
+|---|---|---|---|---|---|---|---|
+| 0.5.0: origins' leaders | 34 | 6 | 8 | 2 | 50 | 72 | 7.7 |
+| Winners' leaders | 19 | 5 | 8 | 1 | 68 | 48 | 7.4 |
+| Followers | 10 | 2 | 6 | 1 | 82 | 49 | 7.8 |
+| One limiter: origins' leaders | 42 | 9 | 14 | 2 | 33 | 91 | 11.2 |
+| Winners' leaders | 20 | 5 | 12 | 1 | 62 | 63 | 11.5 |
+| Followers | 11 | 2 | 9 | 1 | 78 | 65 | 11.5 |
+
+- **The nodes waited for the disk.** The periodic checkpoints of tasks that stay make up most of the 3.7 to 5.4 GiB written in a few seconds. All 128 nodes share the host's disk,
+  so a sync took 7 to 32 ms where the scenario declares at most 3.5. Of the 20 slowest answers, 16 and 20 had an origin that was busy on disk in two runs; in the third, all had one that waited for a core.
+- The newer build waits longer, since it places the quarter of the burst that the throttle had refused.
+- **The last were chats.** A site gave them all to its best-fitting machine, whose prefill they then shared for 5 to 7 s. See [timed bids](timed-bids.md).
+
 ## How `bench` measures
 
 | Option | Outcome |

@@ -39,6 +39,9 @@ public record PlacementAnswer(
     /** {@code site} has committed the capacity. The task still runs or stops at its source, or its checkpoint is in transit. */
     public static final String DELAY_PREPARING = "preparing";
 
+    /** Ends the {@code detail} of an unknown outcome if the Java client had no connection on which to send the request. */
+    public static final String UNSENT_DETAIL_SUFFIX = "; the request was never sent";
+
     /**
      * Why one site could not take the task.
      *

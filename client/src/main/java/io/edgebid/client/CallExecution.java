@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.edgebid.api.ApiException;
+import io.edgebid.api.PlacementAnswer;
 import io.edgebid.api.Problem;
 import io.edgebid.api.ProblemType;
 import io.edgebid.api.json.InvalidInputException;
@@ -50,6 +51,7 @@ final class CallExecution<T> implements RetryLoop.Environment {
     /** The attempts that were sent and not rejected. Each may take effect. */
     private int unrejectedCount;
 
+    private boolean sent;
     private String lastFailure = "no response";
     /** A node's own explanation, which says more than another node's connection error. */
     private @Nullable Problem serverProblem;
@@ -89,6 +91,7 @@ final class CallExecution<T> implements RetryLoop.Environment {
             return null;
         }
         unrejectedCount++;
+        sent = true;
         return call.createRequest(ageMs);
     }
 
@@ -168,7 +171,7 @@ final class CallExecution<T> implements RetryLoop.Environment {
                     : (nodes.size() == 1 || mayBeRunning()
                                     ? "the node did not answer ("
                                     : "no node of the site answered (")
-                            + lastFailure + ")";
+                            + lastFailure + ")" + (sent ? "" : PlacementAnswer.UNSENT_DETAIL_SUFFIX);
             result.completeExceptionally(new ApiException(ProblemType.UNAVAILABLE.createProblem(detail)));
         }
         retryLoop.cancelTimer();

@@ -9,6 +9,7 @@ import com.sun.net.httpserver.HttpExchange;
 import io.edgebid.api.EventFilter;
 import io.edgebid.api.NodeHealth;
 import io.edgebid.api.Outcome;
+import io.edgebid.api.PlacementAnswer;
 import io.edgebid.api.json.Json;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -67,6 +68,7 @@ class NameResolutionTest {
             assertThat(answer.get(10, SECONDS).outcome()).isEqualTo(Outcome.UNKNOWN);
         }
         assertThat(Json.toText(answers.getFirst().get())).contains("cannot resolve localhost");
+        assertThat(answers.getFirst().get().detail()).endsWith(PlacementAnswer.UNSENT_DETAIL_SUFFIX);
         assertThat(silentLookupCount).hasValue(1);
     }
 

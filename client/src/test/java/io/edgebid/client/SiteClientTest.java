@@ -220,6 +220,7 @@ class SiteClientTest {
         second.answerRequest(ProblemType.UNAUTHORIZED.createProblem("wrong token"));
 
         assertThat(answer.join().outcome()).isEqualTo(Outcome.UNKNOWN);
+        assertThat(answer.join().detail()).doesNotEndWith(PlacementAnswer.UNSENT_DETAIL_SUFFIX);
     }
 
     @Test

@@ -26,8 +26,8 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.IntPredicate;
-import java.util.stream.IntStream;
 import java.util.function.ToLongFunction;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -367,10 +367,9 @@ public final class DeviceSelector {
          */
         @Nullable
         List<String> findDevices(List<Integer> excludedSlots) {
-            List<List<String>> choices =
-                    listChoices(excludeSlots(excludedSlots)).stream()
-                            .filter(ids -> fitsServer(ids) && fitsLoad(ids))
-                            .toList();
+            List<List<String>> choices = listChoices(excludeSlots(excludedSlots)).stream()
+                    .filter(ids -> fitsServer(ids) && fitsLoad(ids))
+                    .toList();
             return (choices.size() > 1 && restores.hasQueue(machine, spec) ? keepSoonest(choices) : choices)
                     .stream()
                             .min(Comparator.comparing((List<String> ids) -> countServerTasks(ids) == 0)

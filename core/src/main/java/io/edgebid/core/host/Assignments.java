@@ -31,7 +31,10 @@ record Assignments(LeaderContext context, SiteLeaseHolder siteLeases, TaskHealth
         if (target.hasDeviceClaim()) {
             moved.setDeviceClaim(target.getDeviceClaim());
         }
-        return describeTask(moved.build()).setRevision(revision).setRestoreMs(target.getRestoreMs()).build();
+        return describeTask(moved.build())
+                .setRevision(revision)
+                .setRestoreMs(target.getRestoreMs())
+                .build();
     }
 
     private Assignment.Builder describeTask(Reservation reservation) {

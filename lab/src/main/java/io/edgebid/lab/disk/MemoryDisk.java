@@ -1,12 +1,12 @@
 package io.edgebid.lab.disk;
 
-import com.google.protobuf.ByteString;
 import io.edgebid.node.platform.Disk;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -34,9 +34,9 @@ public final class MemoryDisk implements Disk {
         void onOperation(Operation operation, boolean completed) throws IOException;
     }
 
-    private Map<String, Inode> files = new TreeMap<>();
-    /** The directory as it was before each unsynced change, oldest first. */
-    private final List<Map<String, Inode>> earlierDirectories = new ArrayList<>();
+    private final Map<String, Inode> files = new TreeMap<>();
+    /** Undoes each unsynced change of the directory, oldest first. */
+    private final List<Runnable> directoryUndoLog = new ArrayList<>();
 
     private FaultHook faultHook = FaultHook.NONE;
 
@@ -47,7 +47,7 @@ public final class MemoryDisk implements Disk {
     /** Returns a fully synced copy without the hook, as a backup would make it. */
     public MemoryDisk copyFiles() {
         MemoryDisk copy = new MemoryDisk();
-        files.forEach((name, inode) -> copy.files.put(name, new Inode(inode.content.clone())));
+        files.forEach((name, inode) -> copy.files.put(name, new Inode(inode.content.toByteArray())));
         return copy;
     }
 
@@ -65,19 +65,27 @@ public final class MemoryDisk implements Disk {
      * sector and for each file's size, a random prefix of the unsynced writes.
      */
     public void tearUnsyncedWrites(RandomGenerator random) {
-        revertDirectory(random.nextInt(earlierDirectories.size() + 1));
+        revertDirectory(random.nextInt(directoryUndoLog.size() + 1));
         files.values().forEach(inode -> inode.tearChanges(random));
     }
 
     private void revertDirectory(int keptChangeCount) {
-        if (keptChangeCount < earlierDirectories.size()) {
-            files = earlierDirectories.get(keptChangeCount);
+        while (directoryUndoLog.size() > keptChangeCount) {
+            directoryUndoLog.removeLast().run();
         }
-        earlierDirectories.clear();
+        directoryUndoLog.clear();
     }
 
-    private Map<String, Inode> beginDirectoryChange() {
-        earlierDirectories.add(new TreeMap<>(files));
+    /** Begins one atomic change of these names. */
+    private Map<String, Inode> beginDirectoryChange(String... names) {
+        Map<String, Inode> previous = new HashMap<>();
+        for (String name : names) {
+            previous.compute(name, (_, _) -> files.get(name));
+        }
+        directoryUndoLog.add(() -> {
+            Arrays.stream(names).forEach(files::remove);
+            files.putAll(previous);
+        });
         return files;
     }
 
@@ -97,7 +105,7 @@ public final class MemoryDisk implements Disk {
         Inode inode = files.get(name);
         if (inode == null) {
             inode = new Inode(new byte[0]);
-            beginDirectoryChange().put(name, inode);
+            beginDirectoryChange(name).put(name, inode);
         }
         return new OpenFile(inode);
     }
@@ -107,17 +115,19 @@ public final class MemoryDisk implements Disk {
         if (!files.containsKey(sourceName)) {
             throw new NoSuchFileException(sourceName);
         }
-        runOperation(Operation.RENAME, () -> beginDirectoryChange().put(targetName, files.remove(sourceName)));
+        runOperation(
+                Operation.RENAME,
+                () -> beginDirectoryChange(sourceName, targetName).put(targetName, files.remove(sourceName)));
     }
 
     @Override
     public void deleteFile(String name) throws IOException {
-        runOperation(Operation.DELETE, () -> beginDirectoryChange().remove(name));
+        runOperation(Operation.DELETE, () -> beginDirectoryChange(name).remove(name));
     }
 
     @Override
     public void syncDirectory() throws IOException {
-        runOperation(Operation.SYNC_DIRECTORY, earlierDirectories::clear);
+        runOperation(Operation.SYNC_DIRECTORY, directoryUndoLog::clear);
     }
 
     @Override
@@ -126,51 +136,44 @@ public final class MemoryDisk implements Disk {
     }
 
     /** What a write or truncation replaced. */
-    private record Change(int previousSize, int offset, ByteString previousData) {}
+    private record Change(int previousSize, int offset, ByteBuffer previousData) {}
 
     private static final class Inode {
         private final List<Change> undoLog = new ArrayList<>();
-        private byte[] content;
+        private PagedBytes content;
 
         Inode(byte[] content) {
-            this.content = content;
+            this.content = new PagedBytes(content);
         }
 
-        void beginChange(int offset, int length, int newSize) {
-            int replacedLength = Math.min(length, content.length - offset);
-            undoLog.add(new Change(content.length, offset, ByteString.copyFrom(content, offset, replacedLength)));
-            setSize(newSize);
+        void beginChange(int offset, int length) {
+            undoLog.add(new Change(content.getSize(), offset, ByteBuffer.wrap(content.copyBytes(offset, length))));
         }
 
         void revertChange(Change change) {
-            setSize(change.previousSize());
-            change.previousData().copyTo(content, change.offset());
+            content.writeBytes(change.offset(), change.previousData());
+            content.setSize(change.previousSize());
         }
 
         void tearChanges(RandomGenerator random) {
             if (undoLog.isEmpty()) {
                 return;
             }
-            List<byte[]> versions = new ArrayList<>(List.of(content.clone()));
+            List<byte[]> versions = new ArrayList<>(List.of(content.toByteArray()));
             for (Change change : undoLog.reversed()) {
                 revertChange(change);
-                versions.add(content.clone());
+                versions.add(content.toByteArray());
             }
             undoLog.clear();
-            content = new byte[versions.get(random.nextInt(versions.size())).length];
-            for (int offset = 0; offset < content.length; offset += SECTOR_BYTES) {
+            byte[] torn = new byte[versions.get(random.nextInt(versions.size())).length];
+            for (int offset = 0; offset < torn.length; offset += SECTOR_BYTES) {
                 byte[] version = versions.get(random.nextInt(versions.size()));
-                int length = Math.min(SECTOR_BYTES, Math.min(version.length, content.length) - offset);
+                int length = Math.min(SECTOR_BYTES, Math.min(version.length, torn.length) - offset);
                 if (length > 0) {
-                    System.arraycopy(version, offset, content, offset, length);
+                    System.arraycopy(version, offset, torn, offset, length);
                 }
             }
-        }
-
-        private void setSize(int size) {
-            if (size != content.length) {
-                content = Arrays.copyOf(content, size);
-            }
+            content = new PagedBytes(torn);
         }
     }
 
@@ -183,36 +186,37 @@ public final class MemoryDisk implements Disk {
 
         @Override
         public byte[] readAll() {
-            return inode.content.clone();
+            return inode.content.toByteArray();
         }
 
         @Override
         public void write(long offset, byte[] data) throws IOException {
-            int start = Math.toIntExact(offset);
-            runOperation(Operation.WRITE, () -> {
-                inode.beginChange(start, data.length, Math.max(inode.content.length, start + data.length));
-                System.arraycopy(data, 0, inode.content, start, data.length);
-            });
+            write(offset, ByteBuffer.wrap(data));
         }
 
         @Override
         public int readInto(byte[] buffer) {
-            int length = Math.min(buffer.length, inode.content.length);
-            System.arraycopy(inode.content, 0, buffer, 0, length);
-            return length;
+            ByteBuffer target = ByteBuffer.wrap(buffer);
+            inode.content.readBytes(0, target);
+            return target.position();
         }
 
         @Override
         public void write(long offset, ByteBuffer data) throws IOException {
-            byte[] bytes = new byte[data.remaining()];
-            data.get(data.position(), bytes);
-            write(offset, bytes);
+            int start = Math.toIntExact(offset);
+            runOperation(Operation.WRITE, () -> {
+                inode.beginChange(start, data.remaining());
+                inode.content.writeBytes(start, data.duplicate());
+            });
         }
 
         @Override
         public void truncate(long size) throws IOException {
-            int newSize = (int) Math.min(size, inode.content.length);
-            runOperation(Operation.TRUNCATE, () -> inode.beginChange(newSize, Integer.MAX_VALUE, newSize));
+            int newSize = (int) Math.min(size, inode.content.getSize());
+            runOperation(Operation.TRUNCATE, () -> {
+                inode.beginChange(newSize, Integer.MAX_VALUE);
+                inode.content.setSize(newSize);
+            });
         }
 
         @Override

@@ -70,6 +70,9 @@ public record HistoryLine(WorkloadEvent event, long scheduledUs, Answer answer, 
             Double cutoverInS) {
         public static final Answer NONE = new Answer(null, null, null, null, null, null, null, null, null, null, null);
 
+        /** The reason of an unknown outcome whose request did not leave the client. */
+        public static final String UNSENT_REASON = "not_sent";
+
         public static Answer of(long answeredUs, RequestOutcome outcome, @Nullable String reason) {
             return new Answer(answeredUs, outcome, null, null, null, reason, null, null, null, null, null);
         }
@@ -81,12 +84,16 @@ public record HistoryLine(WorkloadEvent event, long scheduledUs, Answer answer, 
                     answer.site(),
                     answer.started(),
                     answer.delay(),
-                    answer.reason(),
+                    isUnsent(answer.detail()) ? UNSENT_REASON : answer.reason(),
                     answer.machine(),
                     answer.fencingToken(),
                     answer.roundCount(),
                     answer.candidates(),
                     answer.cutoverInS());
+        }
+
+        public static boolean isUnsent(@Nullable String detail) {
+            return detail != null && detail.endsWith(PlacementAnswer.UNSENT_DETAIL_SUFFIX);
         }
 
         /** Returns whether the client knows if the request took effect. */

@@ -38,7 +38,12 @@ public sealed interface SiteReply {
             case Failure(Problem problem) -> {
                 // Only a client error is certain to have changed nothing.
                 RequestOutcome outcome = problem.status() < 500 ? RequestOutcome.REFUSED : RequestOutcome.UNKNOWN;
-                yield HistoryLine.Answer.of(answeredUs, outcome, problem.type());
+                yield HistoryLine.Answer.of(
+                        answeredUs,
+                        outcome,
+                        HistoryLine.Answer.isUnsent(problem.detail())
+                                ? HistoryLine.Answer.UNSENT_REASON
+                                : problem.type());
             }
         };
     }

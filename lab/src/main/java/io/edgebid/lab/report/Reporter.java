@@ -83,6 +83,9 @@ public final class Reporter {
                 placedCount,
                 refusedCount,
                 requests.size() - placedCount - refusedCount,
+                (int) streamAnswers()
+                        .filter(answer -> Answer.UNSENT_REASON.equals(answer.reason()))
+                        .count(),
                 quality.getPlacedShare(),
                 Waits.measureWaits(requests),
                 waits.measurePenalizedWaits(requests),

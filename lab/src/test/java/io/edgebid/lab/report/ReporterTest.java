@@ -7,6 +7,7 @@ import static io.edgebid.lab.record.RecordBuilder.createPlaced;
 import static io.edgebid.lab.record.RecordBuilder.createRefused;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.edgebid.api.PlacementAnswer;
 import io.edgebid.api.TaskKind;
 import io.edgebid.lab.record.HistoryLine.Answer;
 import io.edgebid.lab.record.RecordBuilder;
@@ -49,6 +50,21 @@ class ReporterTest {
         assertThat(report.quality().shareByLatencyLimitMs())
                 .isEqualTo(Map.of("50.0", new PlacementQuality.Share(3, 1, 3, 1.0 / 3)));
         assertThat(report.formatSummary()).contains("1 placed, 2 refused, 0 unknown", "33.3%");
+    }
+
+    @Test
+    void countsTheRequestsThatTheClientNeverSent() {
+        String detail = "no node of the site answered";
+        record.addSubmit(1000, "sent", Answer.of(3_000_000, PlacementAnswer.createUnknown("sent", detail)))
+                .addSubmit(
+                        1000,
+                        "unsent",
+                        Answer.of(
+                                3_000_000,
+                                PlacementAnswer.createUnknown(
+                                        "unsent", detail + PlacementAnswer.UNSENT_DETAIL_SUFFIX)));
+
+        assertThat(Reporter.createReport(record.build()).formatSummary()).contains("2 unknown (1 never sent)");
     }
 
     @Test

@@ -26,11 +26,6 @@ class TimedBidTest {
     private static final String SITE = """
             {"id": "%s", "uplink_mbps": 1000, "machines": [
               {"count": 3, "accelerator_slots": 64, "memory_mib": 90000, "prefill_tokens_per_s": 2000}]}""";
-    private static final String CHAT = """
-            {"op": "submit", "task": "%s", "site": "a", "kind": "chat", "model": "m", "accelerator_slots": 1, \
-            "memory_mib": 100, "uplink_mbps": 1, "latency_limit_ms": 150, "duration_s": 900, "context_tokens": %d, \
-            "state_bytes": 4000, "changed_bytes_per_s": 10}
-            """;
     private static final String SHED = """
             {"at_ms": 0, "op": "shed", "site": "a", "task_count": %d}
             """;
@@ -109,7 +104,11 @@ class TimedBidTest {
 
     private void addChats(String prefix, int count, int tokenCount) {
         for (int index = 0; index < count; index++) {
-            workload.append(CHAT.formatted(prefix + "-" + index, tokenCount));
+            workload.append("""
+            {"op": "submit", "task": "%s", "site": "a", "kind": "chat", "model": "m", "accelerator_slots": 1, \
+            "memory_mib": 100, "uplink_mbps": 1, "latency_limit_ms": 150, "duration_s": 900, "context_tokens": %d, \
+            "state_bytes": 4000, "changed_bytes_per_s": 10}
+            """.formatted(prefix + "-" + index, tokenCount));
         }
     }
 

@@ -1,0 +1,77 @@
+package io.edgebid.lab.disk;
+
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+
+/** The content of a file in memory. An append copies at most one page, whatever the file's size. */
+final class PagedBytes {
+    private static final int PAGE_BYTES = 64 << 10;
+
+    /** An array may be shorter than its page, whose rest is then zero. So are all bytes beyond {@link #size}. */
+    private final List<byte[]> pages = new ArrayList<>();
+
+    private int size;
+
+    PagedBytes(byte[] content) {
+        writeBytes(0, ByteBuffer.wrap(content));
+    }
+
+    int getSize() {
+        return size;
+    }
+
+    void setSize(int newSize) {
+        int pageCount = Math.ceilDiv(newSize, PAGE_BYTES);
+        if (newSize < size) {
+            pages.subList(pageCount, pages.size()).clear();
+            if (pageCount > 0) {
+                byte[] last = pages.getLast();
+                Arrays.fill(last, Math.min(last.length, newSize - (pageCount - 1) * PAGE_BYTES), last.length, (byte) 0);
+            }
+        }
+        while (pages.size() < pageCount) {
+            pages.add(new byte[0]);
+        }
+        size = newSize;
+    }
+
+    /** Writes the remaining bytes of {@code data}, and extends the content if they end beyond it. */
+    void writeBytes(int offset, ByteBuffer data) {
+        setSize(Math.max(size, offset + data.remaining()));
+        for (int position = offset; data.hasRemaining(); ) {
+            int start = position % PAGE_BYTES;
+            int length = Math.min(data.remaining(), PAGE_BYTES - start);
+            byte[] page = pages.get(position / PAGE_BYTES);
+            if (page.length < start + length) {
+                page = Arrays.copyOf(page, Math.clamp(2L * page.length, start + length, PAGE_BYTES));
+                pages.set(position / PAGE_BYTES, page);
+            }
+            data.get(page, start, length);
+            position += length;
+        }
+    }
+
+    /** Fills {@code buffer} from {@code offset} on, or as far as the content goes. */
+    void readBytes(long offset, ByteBuffer buffer) {
+        for (int position = (int) Math.min(offset, size); position < size && buffer.hasRemaining(); ) {
+            int start = position % PAGE_BYTES;
+            int length = Math.min(Math.min(buffer.remaining(), size - position), PAGE_BYTES - start);
+            byte[] page = pages.get(position / PAGE_BYTES);
+            buffer.put(page.length < start + length ? Arrays.copyOf(page, start + length) : page, start, length);
+            position += length;
+        }
+    }
+
+    /** Returns at most {@code maxLength} bytes from {@code offset} on. */
+    byte[] copyBytes(int offset, int maxLength) {
+        byte[] bytes = new byte[Math.clamp(size - offset, 0, maxLength)];
+        readBytes(offset, ByteBuffer.wrap(bytes));
+        return bytes;
+    }
+
+    byte[] toByteArray() {
+        return copyBytes(0, size);
+    }
+}
