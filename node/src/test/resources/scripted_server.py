@@ -62,6 +62,9 @@ for line in sys.stdin.buffer:
             print_report("checkpoint", id, instruction["checkpoint"] + "+last")
         if behavior == "log":
             print("opening", instruction["parameters"], file=sys.stderr, flush=True)
+        if behavior == "fill":
+            with open("/dev/shm/" + id, "wb") as frames:
+                os.posix_fallocate(frames.fileno(), 0, int(instruction["parameters"].split(" ")[1]) << 20)
         if behavior == "exit":
             os._exit(1)
         if behavior == "fail":

@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
  * @param configError why the node refused the files that are now on its disk
  * @param restartRequired its configuration file has changed, which only a restart applies
  * @param certificateExpiry in RFC 3339 format
+ * @param limitsError why the node does not enforce the memory and processor limits of its task processes
  */
 public record NodeInfo(
         String site,
@@ -20,4 +21,5 @@ public record NodeInfo(
         String configDigest,
         @Nullable String configError,
         boolean restartRequired,
-        String certificateExpiry) {}
+        String certificateExpiry,
+        @Nullable String limitsError) {}

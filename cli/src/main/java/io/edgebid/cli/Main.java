@@ -20,6 +20,7 @@ import io.edgebid.cli.site.CancelCommand;
 import io.edgebid.cli.site.DrainCommand;
 import io.edgebid.cli.site.EventsCommand;
 import io.edgebid.cli.site.HistoryCommand;
+import io.edgebid.cli.site.LogsCommand;
 import io.edgebid.cli.site.OffloadCommand;
 import io.edgebid.cli.site.RecallCommand;
 import io.edgebid.cli.site.RefusalsCommand;
@@ -68,6 +69,7 @@ public final class Main {
             StatusCommand.class,
             DashboardCommand.class,
             HistoryCommand.class,
+            LogsCommand.class,
             RefusalsCommand.class,
             EventsCommand.class,
             DrainCommand.class,

@@ -4,6 +4,7 @@ import static io.edgebid.cli.CommandProcesses.waitUntil;
 import static io.edgebid.cli.CounterConsumer.EXAMPLE;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.edgebid.api.ExitCodes;
 import io.edgebid.api.Outcome;
 import io.edgebid.api.PlacementAnswer;
 import io.edgebid.api.TaskKind;
@@ -16,6 +17,7 @@ import io.edgebid.client.ClientTransport;
 import io.edgebid.client.SiteClient;
 import io.edgebid.lab.cluster.ClusterManifest;
 import io.edgebid.node.config.ProcessExecutorConfig;
+import io.edgebid.node.executor.linux.ChildProcesses;
 import io.edgebid.testing.Prerequisites;
 import java.io.IOException;
 import java.net.HttpURLConnection;
@@ -66,7 +68,7 @@ class CounterExampleTest {
         Map<String, ProcessExecutorConfig.Model> models =
                 new HashMap<>(JsonFiles.read(EXAMPLE.resolve("executor.json"), ProcessExecutorConfig.class)
                         .models());
-        models.put("crashing", createModel("false"));
+        models.put("crashing", createModel("sh", "-c", "echo no such weights; exit 1"));
         models.put("redirecting", createModel("sh", "-c", "echo edgebid:ready rtsp://relay; sleep 600"));
         JsonFiles.write(
                 directory.resolve("executor.json"),
@@ -138,7 +140,21 @@ class CounterExampleTest {
         assertThat(submitTask("b", "crashing").outcome()).isEqualTo(Outcome.PLACED);
         submitTask("c", "redirecting");
         waitUntil("the task has failed twice", () -> origin.getTask("b").join().failureCount() >= 2);
-        assertThat(origin.getTask("b").join().lastFailure()).isEqualTo("the command exited with status 1");
+        assertThat(origin.getTask("b").join().lastFailure())
+                .isEqualTo("the command exited with status 1; its last line: no such weights");
+        String readOnlyCity = directory.resolve("city/read-only-client.json").toString();
+        for (String command : List.of("status", "history")) {
+            assertThat(CommandProcesses.runInProcess(0, command, "b", "--site", "harbor", "--dir", readOnlyCity))
+                    .contains("exited with status 1")
+                    .doesNotContain("no such weights");
+        }
+        assertThat(CommandProcesses.runInProcess(
+                        ExitCodes.INVALID_INPUT, "logs", "b", "--site", "harbor", "--dir", readOnlyCity))
+                .contains("needs an operator token");
+        waitUntil(
+                "another site has run it",
+                () -> commands.runSiteCommand(0, "harbor", "logs b")
+                        .matches("(?s)== harbor, .*Z no such weights.*== market, .*Z no such weights.*"));
         waitUntil(
                 "the endpoint is replaced",
                 () -> "rtsp://relay".equals(origin.getTask("c").join().endpoint()));
@@ -176,7 +192,10 @@ class CounterExampleTest {
                 .toList();
         sendSignal(node, signal);
         waitUntil("the task starts again", () -> origin.getTask(TASK).join().fencingToken() > status.fencingToken());
-        assertThat(taskProcesses).hasSize(1).noneMatch(ProcessHandle::isAlive);
+        // Once the watchdog is dead, the host's first process reaps the command, which may take seconds.
+        assertThat(taskProcesses)
+                .hasSize(1)
+                .allMatch(process -> ChildProcesses.isZombie(process.pid()) || !process.isAlive());
         return waitForRestart(status.fencingToken());
     }
 

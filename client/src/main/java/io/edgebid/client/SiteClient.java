@@ -32,6 +32,7 @@ import io.edgebid.api.TaskEvent;
 import io.edgebid.api.TaskHistory;
 import io.edgebid.api.TaskIds;
 import io.edgebid.api.TaskListing;
+import io.edgebid.api.TaskLog;
 import io.edgebid.api.TaskStatus;
 import io.edgebid.api.TaskSubmission;
 import io.edgebid.api.json.Json;
@@ -232,6 +233,17 @@ public final class SiteClient {
 
     public CompletableFuture<TaskHistory> getTaskHistory(String taskId) {
         return queryLeader(formatTaskTarget(taskId, "/history"), TaskHistory.class);
+    }
+
+    /** Returns the latest output of the task's processes, wherever they ran. It needs an operator's token. */
+    public CompletableFuture<TaskLog> getTaskLog(String taskId) {
+        return executeCall(createCall(
+                GET,
+                formatTaskTarget(taskId, "/logs"),
+                null,
+                generateKey(),
+                TaskLog.class,
+                RetryPolicy.EACH_NODE_ONCE));
     }
 
     /** Returns every retained refusal from {@code since} to before {@code until}. A null bound is open. */

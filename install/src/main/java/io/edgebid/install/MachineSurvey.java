@@ -142,7 +142,9 @@ public record MachineSurvey(CityDirectory directory, CityState state) {
                                 compareFiles(node, expectedDigest),
                                 node.certificateExpiry(),
                                 node,
-                                node.configError()));
+                                node.configError() != null || node.limitsError() == null
+                                        ? node.configError()
+                                        : "limits are not enforced: " + node.limitsError()));
     }
 
     /** Returns how many voters the site of {@code member} has now; 0 if it does not say. */

@@ -50,7 +50,9 @@ final class SystemdUnit {
                 # A task that the kernel kills for memory must not stop the service. Tasks raise their own score.
                 OOMPolicy=continue
                 OOMScoreAdjust=-900
-                # In a processor cgroup of its own, the tasks' niceness puts the node before them.
+                # The node gives each task a cgroup with its memory and a share of the processor.
+                Delegate=yes
+                # Where it cannot, the tasks' niceness puts the node before them in a processor cgroup of its own.
                 CPUWeight=100
                 # Records which data directory is in use.
                 StateDirectory=edgebid-state

@@ -1,5 +1,7 @@
 package io.edgebid.core.controller;
 
+import io.edgebid.core.model.Formats;
+
 import io.edgebid.core.leader.LeaderContext;
 import io.edgebid.core.ledger.Capacity;
 import io.edgebid.core.ledger.ReservationTable;
@@ -261,7 +263,7 @@ record SiteViews(LeaderContext context, Components components, Quorum quorum) {
 
     private PeerView describePeer(Peer peer) {
         PeerView.Builder view =
-                PeerView.newBuilder().setSite(peer.getId()).setReachable(!components.peers.isSilent(peer));
+                PeerView.newBuilder().setSite(peer.getId()).setReachable(!components.peers.isSilent(peer)).setLacksNodeCalls(!peer.hasFormat(Formats.RELEASE_0_6));
         if (peer.getRtt().isMeasured()) {
             view.setRttMs(peer.getRtt().getMedianMillis());
         }

@@ -75,7 +75,7 @@ class ClusterSetupTest {
     @Test
     void startFailsIfAnotherProcessAnswersOnTheNodesPort() throws IOException {
         NodeInfo otherNode =
-                new NodeInfo("site-0", 0, ProcessHandle.current().pid(), true, true, true, "", null, false, "");
+                new NodeInfo("site-0", 0, ProcessHandle.current().pid(), true, true, true, "", null, false, "", null);
         HttpServer server = HttpServer.create(new InetSocketAddress(HOSTS.getFirst(), 0), 0, "/", exchange -> {
             byte[] body =
                     Json.toBytes(exchange.getRequestMethod().equals("GET") ? otherNode : new ConnectionStatus(0, 0));

@@ -16,6 +16,7 @@ import io.edgebid.node.executor.command.ProcessContext;
 import io.edgebid.node.executor.command.TaskLaunch;
 import io.edgebid.node.executor.command.TaskProcess;
 import io.edgebid.node.executor.control.ControlSelector;
+import io.edgebid.node.executor.control.TaskLogs;
 import io.edgebid.node.executor.driver.SandboxDriver;
 import io.edgebid.node.executor.driver.TaskDriver;
 import io.edgebid.node.executor.driver.TaskHandle;
@@ -23,9 +24,11 @@ import io.edgebid.node.executor.fencing.LeaseDeadline;
 import io.edgebid.node.executor.fencing.Watchdog;
 import io.edgebid.node.executor.health.HealthMonitor;
 import io.edgebid.node.executor.health.TcpPorts;
+import io.edgebid.node.executor.resource.Cgroups;
 import io.edgebid.node.executor.resource.FailedStart;
 import io.edgebid.node.executor.resource.LaunchQueue;
 import io.edgebid.node.executor.resource.PendingReleases;
+import io.edgebid.node.executor.resource.ProcessLimits;
 import io.edgebid.node.executor.resource.ProcessResources;
 import io.edgebid.node.executor.resource.SlotAllocator;
 import io.edgebid.node.executor.resource.StartException;
@@ -99,6 +102,7 @@ public final class ProcessExecutor implements TaskExecutor, AutoCloseable {
         if (!System.getProperty("os.name").equals("Linux")) {
             throw new IOException("process_executor needs Linux");
         }
+        Cgroups cgroups = Cgroups.open(Path.of("/"));
         this.fileSystem = new TaskFileSystem(config, configDirectory, privatePaths);
         TaskHost host = new TaskHost(requireNonNullElse(config.host(), defaultHost));
         setModels(config);
@@ -114,6 +118,8 @@ public final class ProcessExecutor implements TaskExecutor, AutoCloseable {
                 new SandboxDriver(fileSystem),
                 new LaunchQueue(Runtime.getRuntime().availableProcessors(), loop::execute, loop::nanoTime),
                 new ControlSelector(),
+                new TaskLogs(),
+                cgroups,
                 loop,
                 config.getStopTimeoutMs());
         this.servers = new ModelServers(context, models::get, resources, releases);
@@ -130,6 +136,9 @@ public final class ProcessExecutor implements TaskExecutor, AutoCloseable {
                     e);
         }
         requirements.listDeviceWarnings().forEach(LOG::warn);
+        if (cgroups.findError() != null) {
+            LOG.warn("the memory_mib of tasks is not enforced: {}", cgroups.findError());
+        }
         monitor.start(ports -> {
             var _ = host.refreshAddress();
             context.executeUnlessClosed(() -> resources.updateForeignPorts(ports));
@@ -186,6 +195,15 @@ public final class ProcessExecutor implements TaskExecutor, AutoCloseable {
         } catch (StartException e) {
             return e.toExecution();
         }
+    }
+
+    public TaskLogs getLogs() {
+        return context.logs();
+    }
+
+    /** Returns why the memory and processor limits of its processes are not enforced, or null. */
+    public @Nullable String findLimitsError() {
+        return context.cgroups().findError();
     }
 
     @Override
@@ -251,7 +269,9 @@ public final class ProcessExecutor implements TaskExecutor, AutoCloseable {
 
     private void checkSandbox() throws IOException, InterruptedException {
         TaskHandle task = context.driver()
-                .startTask(watchdog.armTimer(), new TaskDriver.TaskConfig(List.of("/bin/sh", "-c", ":"), Map.of(), 0));
+                .startTask(
+                        watchdog.armTimer(),
+                        new TaskDriver.TaskConfig(List.of("/bin/sh", "-c", ":"), Map.of(), new ProcessLimits(0, 0)));
         try {
             task.releaseTask();
             task.waitForTask().join();

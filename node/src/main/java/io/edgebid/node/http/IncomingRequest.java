@@ -27,6 +27,7 @@ final class IncomingRequest {
     private final ApiRequest.HeaderSource headers;
     private final QueryStringDecoder target;
     private final String encodedId;
+    private final boolean isOperator;
     private final @Nullable Route route;
     private final ByteArrayOutputStream body = new ByteArrayOutputStream(0);
     private @Nullable Consumer<Responder> rejection;
@@ -40,6 +41,7 @@ final class IncomingRequest {
             @Nullable Role role,
             long contentLength) {
         this.headers = headers;
+        this.isOperator = role != null && role.compareTo(Role.OPERATOR) >= 0;
         target = ApiRequest.splitTarget(
                 uri.startsWith("/") ? uri : ORIGIN_PATTERN.matcher(uri).replaceFirst("/"));
         Router.Match match = router.matchPath(target.rawPath());
@@ -111,7 +113,7 @@ final class IncomingRequest {
         }
         ApiRequest request = new ApiRequest(headers, target, encodedId, body.toByteArray(), arrivalNanos);
         var handler = Objects.requireNonNull(route).handler();
-        return responder -> handler.accept(request, responder);
+        return responder -> handler.accept(request, responder.withProcessText(isOperator));
     }
 
     private void checkBodySize(long byteCount) {

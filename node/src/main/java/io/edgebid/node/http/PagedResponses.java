@@ -70,7 +70,7 @@ final class PagedResponses {
             if (!source.hasNextPage()) {
                 responder.sendBody(HttpResponseStatus.OK, contentType, page);
             } else if (openCount < MAX_OPEN_COUNT) {
-                new OpenResponse(source, responder.startStream(contentType)).writePage(page, startNanos);
+                new OpenResponse(source, responder).writePage(page, startNanos);
             } else {
                 responder.sendProblem(ProblemType.TOO_MANY_CONNECTIONS.createProblem(
                         "a node streams at most " + MAX_OPEN_COUNT + " responses of this route at once"));
@@ -88,15 +88,17 @@ final class PagedResponses {
 
     private final class OpenResponse {
         private final Source source;
+        private final Responder responder;
         private final ResponseStream stream;
         private long pageCount;
         private long paddingNanos = System.nanoTime();
         private int failureCount;
         private boolean blocked;
 
-        OpenResponse(Source source, ResponseStream stream) {
+        OpenResponse(Source source, Responder responder) {
             this.source = source;
-            this.stream = stream;
+            this.responder = responder;
+            this.stream = responder.startStream(contentType);
             openCount++;
             stream.onClose(() -> openCount--);
             stream.onWritable(() -> {
@@ -114,7 +116,7 @@ final class PagedResponses {
                 paddingNanos = startNanos;
                 stream.write(PADDING);
             }
-            stream.write(page);
+            stream.write(responder.filterContent(page));
             if (source.hasNextPage()) {
                 long pauseNanos =
                         Math.max(reserveTurn(startNanos), source.getMinPause().toNanos());

@@ -4,6 +4,7 @@ import io.edgebid.api.ApiException;
 import io.edgebid.api.ApiHeaders;
 import io.edgebid.api.Problem;
 import io.edgebid.api.ProblemType;
+import io.edgebid.api.ProcessText;
 import io.edgebid.api.json.Json;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaderValues;
@@ -32,6 +33,7 @@ public final class Responder {
 
     private final ApiServer server;
     private final Writer writer;
+    private boolean hidesProcessText;
 
     private Responder(ApiServer server, Writer writer) {
         this.server = server;
@@ -63,7 +65,8 @@ public final class Responder {
         sendBody(HttpResponseStatus.valueOf(problem.status()), "application/problem+json", Json.toBytes(problem));
     }
 
-    public void sendBody(HttpResponseStatus status, CharSequence contentType, byte[] body) {
+    public void sendBody(HttpResponseStatus status, CharSequence contentType, byte[] content) {
+        byte[] body = filterContent(content);
         setCommonHeaders(status, contentType);
         writer.setHeader(HttpHeaderNames.CONTENT_LENGTH, Integer.toString(body.length));
         writer.writeResponse(status, body);
@@ -78,6 +81,16 @@ public final class Responder {
     public Responder withHeader(CharSequence name, String value) {
         writer.setHeader(name, value);
         return this;
+    }
+
+    Responder withProcessText(boolean permitted) {
+        hidesProcessText = !permitted;
+        return this;
+    }
+
+    /** Each part of a stream must pass through this. */
+    byte[] filterContent(byte[] content) {
+        return hidesProcessText ? ProcessText.hideInJson(content) : content;
     }
 
     private void setCommonHeaders(HttpResponseStatus status, CharSequence contentType) {

@@ -247,7 +247,7 @@ public final class Node implements NodeService, PausableNode, FrameReceiver {
                 deliverIfLeading(
                         controller -> controller.handleBlobReport(sender.index(), frame.getBlobReport(), nowNanos));
             case COMMITTEE -> handleCommitteeMessage(sender, frame.getCommittee(), nowNanos);
-            case REPLICATION, BODY_NOT_SET -> {}
+            case REPLICATION, NODE_CALL, BODY_NOT_SET -> {}
         }
     }
 

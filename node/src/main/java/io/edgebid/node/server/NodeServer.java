@@ -4,7 +4,10 @@ import static java.util.Objects.requireNonNull;
 
 import io.edgebid.api.NodeInfo;
 import io.edgebid.core.model.NodeId;
+import io.edgebid.core.proto.LogLines;
+import io.edgebid.core.proto.NodeCall;
 import io.edgebid.core.worker.TaskExecutor;
+import io.edgebid.node.call.NodeCalls;
 import io.edgebid.node.config.ProcessExecutorConfig;
 import io.edgebid.node.config.ResolvedConfig;
 import io.edgebid.node.config.ShutdownTimeouts;
@@ -13,6 +16,7 @@ import io.edgebid.node.executor.ProcessExecutor;
 import io.edgebid.node.executor.SimulatedExecutor;
 import io.edgebid.node.http.ApiServer;
 import io.edgebid.node.http.ApiWarmUp;
+import io.edgebid.node.http.LogRoutes;
 import io.edgebid.node.metrics.NodeMetrics;
 import io.edgebid.node.platform.NodeObserver;
 import io.edgebid.node.platform.Platform;
@@ -68,6 +72,8 @@ public final class NodeServer {
     private final Node node;
     private final NodeService service;
     private final ServiceBridge bridge;
+    private final NodeCalls calls;
+    private final @Nullable ProcessExecutor processes;
     private final ApiServer.@Nullable Tls apiTls;
     private final ApiServer apiServer;
     private final ConfigReloader reloader;
@@ -120,17 +126,22 @@ public final class NodeServer {
         }
         transport.restoreAddresses(platform.disk());
         TaskExecutor executor = createExecutor();
+        processes = executor instanceof ProcessExecutor created ? created : null;
         reloader = new ConfigReloader(
-                config,
-                unitDigest,
-                dataDirectory,
-                executor instanceof ProcessExecutor processes ? processes : null,
-                reloaded -> loop.execute(() -> applyConfig(reloaded)));
+                config, unitDigest, dataDirectory, processes, reloaded -> loop.execute(() -> applyConfig(reloaded)));
         NodeObserver observer = plugin.createObserver();
         if (executor instanceof SimulatedExecutor simulated) {
             plugin.configureExecutor(simulated, observer);
         }
         node = new Node(settings, platform, executor, observer);
+        calls = new NodeCalls(id, loop, platform.network(), node, platform.recoverableErrorHandler());
+        calls.addHandler(
+                NodeCall.BodyCase.LOG_TASK_ID,
+                (sender, query) -> NodeCall.newBuilder()
+                        .setLogLines(
+                                processes == null
+                                        ? LogLines.getDefaultInstance()
+                                        : processes.getLogs().readLines(sender.site(), query.getLogTaskId())));
         service = new ExpiryAwareService(node, () -> loaded.tls().hasExpired());
         bridge = new ServiceBridge(service, loop, apiLoop);
         apiTls = config.apiListenAddress().getAddress().isLoopbackAddress()
@@ -145,6 +156,8 @@ public final class NodeServer {
                         HttpMethod.GET,
                         "/v1/node",
                         (_, responder) -> bridge.readNode(this::describeNode, responder::sendJson));
+        new LogRoutes(bridge, calls, () -> loaded.config().settings().directory(), apiLoop::execute)
+                .addRoutes(apiServer.getRouter());
         NodeMetrics.addRoute(apiServer, bridge, id, node, transport, this::describeNode);
         plugin.addRoutes(apiServer, bridge, node::getStatus, transport);
     }
@@ -180,7 +193,7 @@ public final class NodeServer {
             new HeapTrimmer(loop, new SplittableRandom(), runtime::totalMemory, runtime.maxMemory(), System::gc, node)
                     .start();
         }
-        Channel peerListener = transport.bindListener(config.peerListenAddress(), node);
+        Channel peerListener = transport.bindListener(config.peerListenAddress(), calls);
         apiListener = apiLoop.bindListener(config.apiListenAddress(), this::acceptApiConnection);
         reloader.start();
         if (config.declared().processExecutor() == null) {
@@ -283,12 +296,13 @@ public final class NodeServer {
                 loaded.digest(),
                 reloader.findError(),
                 loaded.restartRequired(),
-                loaded.tls().getExpiry().toString());
+                loaded.tls().getExpiry().toString(),
+                processes == null ? null : processes.findLimitsError());
     }
 
     private TaskExecutor createExecutor() throws IOException {
-        ProcessExecutorConfig processes = config.declared().processExecutor();
-        if (processes == null) {
+        ProcessExecutorConfig declared = config.declared().processExecutor();
+        if (declared == null) {
             return new SimulatedExecutor(loop);
         }
         String host = requireNonNull(config.peers().get(id)).address().getHostString();
@@ -299,6 +313,6 @@ public final class NodeServer {
                         config.declared().dataDirectory())
                 .map(config::resolvePath)
                 .toList();
-        return new ProcessExecutor(processes, config.resolvePath(""), privatePaths, host, loop);
+        return new ProcessExecutor(declared, config.resolvePath(""), privatePaths, host, loop);
     }
 }

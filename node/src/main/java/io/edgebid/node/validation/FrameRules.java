@@ -133,6 +133,7 @@ final class FrameRules {
             entry("_error", PROSE),
             entry(".detail", PROSE),
             entry(".rejection", PROSE),
+            entry("LogLine.text", new TextLimit(4096, true)),
             entry(".parameters", new TextLimit(ApiLimits.MAX_PARAMETERS_BYTES, false)),
             // A shed derives longer keys from its client's.
             entry(".idempotency_key", new TextLimit(2 * ApiLimits.MAX_IDEMPOTENCY_KEY_LENGTH, false)),
@@ -196,6 +197,7 @@ final class FrameRules {
             entry(".executions", FRAME_BOUNDED),
             entry(".forget_execution_ids", FRAME_BOUNDED),
             entry(".holds", FRAME_BOUNDED),
+            entry(".lines", FRAME_BOUNDED),
             entry(".messages", FRAME_BOUNDED),
             entry(".model_hashes", FRAME_BOUNDED),
             entry(".offers", FRAME_BOUNDED),

@@ -15,10 +15,13 @@ import io.edgebid.node.executor.command.TaskLaunch;
 import io.edgebid.node.executor.command.TaskProcess;
 import io.edgebid.node.executor.control.ControlSelector;
 import io.edgebid.node.executor.control.ProcessOutput;
+import io.edgebid.node.executor.control.TaskLogs;
 import io.edgebid.node.executor.driver.SandboxDriver;
 import io.edgebid.node.executor.fencing.Watchdog;
 import io.edgebid.node.executor.health.HealthMonitor;
+import io.edgebid.node.executor.resource.Cgroups;
 import io.edgebid.node.executor.resource.LaunchQueue;
+import io.edgebid.node.executor.resource.ProcessLimits;
 import io.edgebid.node.executor.resource.ProcessResources;
 import io.edgebid.node.executor.resource.TaskHost;
 import io.edgebid.node.executor.sandbox.TaskFileSystem;
@@ -122,7 +125,7 @@ class KillDuringLaunchTest {
             CommandProcess process = new CommandProcess(
                     context,
                     guest,
-                    0,
+                    new ProcessLimits(0, 0),
                     new Placeholders("127.0.0.1", 1, List.of(), List.of(), 1),
                     new ProcessOutput(context.createSecrets(guest), _ -> {}));
             process.start(0, listener, _ -> {});
@@ -148,6 +151,8 @@ class KillDuringLaunchTest {
                 new SandboxDriver(fileSystem),
                 new LaunchQueue(1, loop::execute, loop::nanoTime),
                 new ControlSelector(),
+                new TaskLogs(),
+                Cgroups.open(Path.of("/nonexistent")),
                 loop,
                 1000);
     }

@@ -13,6 +13,7 @@ import io.edgebid.node.executor.driver.SandboxDriver;
 import io.edgebid.node.executor.driver.TaskDriver;
 import io.edgebid.node.executor.driver.TaskHandle;
 import io.edgebid.node.executor.fencing.Watchdog;
+import io.edgebid.node.executor.resource.ProcessLimits;
 import io.edgebid.node.executor.sandbox.Namespaces;
 import io.edgebid.node.executor.sandbox.TaskFileSystem;
 import io.edgebid.node.executor.sandbox.TaskUser;
@@ -292,7 +293,9 @@ class ProcessIsolationTest {
                     .startTask(
                             watchdog.armTimer(),
                             new TaskDriver.TaskConfig(
-                                    createShellCommand("echo started; read -r _; cat vault/key"), Map.of(), 0));
+                                    createShellCommand("echo started; read -r _; cat vault/key"),
+                                    Map.of(),
+                                    new ProcessLimits(0, 0)));
             BufferedReader output = new BufferedReader(new InputStreamReader(task.getStandardOutput(), UTF_8));
             task.releaseTask();
             Objects.requireNonNull(output.readLine(), "the task did not start");

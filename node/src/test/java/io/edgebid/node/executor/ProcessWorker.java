@@ -157,7 +157,7 @@ final class ProcessWorker implements AutoCloseable {
 
     private Task startTask(Assignment.Builder assignment, WorkerCommand.Builder command) {
         Task task = new Task(nextId.getAndIncrement());
-        assignment.setExecutionId(task.id).getSpecBuilder().setId("task-" + task.id);
+        assignment.setExecutionId(task.id).getSpecBuilder().setId(task.getTaskId());
         sendCommand(command.addStarts(assignment));
         return task;
     }
@@ -195,6 +195,10 @@ final class ProcessWorker implements AutoCloseable {
 
         private Task(long id) {
             this.id = id;
+        }
+
+        String getTaskId() {
+            return "task-" + id;
         }
 
         List<ExecutionStatus> listStatuses() {

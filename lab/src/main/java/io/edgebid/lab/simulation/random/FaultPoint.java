@@ -94,7 +94,7 @@ enum FaultPoint {
     static List<FaultPoint> classifySend(Transmission transmission) {
         Frame frame = transmission.frame();
         return switch (frame.getBodyCase()) {
-            case ENVELOPE, BODY_NOT_SET ->
+            case ENVELOPE, NODE_CALL, BODY_NOT_SET ->
                 transmission.listSiteMessages().stream()
                         .map(FaultPoint::classifyMessage)
                         .toList();

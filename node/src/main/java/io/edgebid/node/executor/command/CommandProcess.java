@@ -1,9 +1,11 @@
 package io.edgebid.node.executor.command;
 
 import static io.edgebid.node.executor.command.ProcessContext.startThread;
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import io.edgebid.api.ProcessText;
 import io.edgebid.core.model.Timing;
 import io.edgebid.node.config.Placeholders;
 import io.edgebid.node.config.ProcessExecutorConfig.Model;
@@ -16,7 +18,9 @@ import io.edgebid.node.executor.driver.TaskHandle;
 import io.edgebid.node.executor.health.ActiveClock;
 import io.edgebid.node.executor.health.ProbeLoop;
 import io.edgebid.node.executor.health.ProcessHealth;
+import io.edgebid.node.executor.resource.Cgroups;
 import io.edgebid.node.executor.resource.LaunchQueue;
+import io.edgebid.node.executor.resource.ProcessLimits;
 import io.edgebid.node.executor.resource.TaskHost;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -42,7 +46,7 @@ public final class CommandProcess {
 
     private final ProcessContext context;
     private final Model model;
-    private final long memoryMib;
+
     private final Placeholders values;
     private final ProcessOutput output;
     private final ActiveClock clock = new ActiveClock();
@@ -56,6 +60,9 @@ public final class CommandProcess {
     private volatile @Nullable TaskHandle task;
 
     private volatile @Nullable ControlSocket socket;
+    private volatile ProcessLimits limits;
+    private volatile Cgroups.@Nullable Group cgroup;
+    private boolean exceededMemory;
 
     /** No method is called on the event loop, except {@link #onKilled} for a command that never ran. */
     public interface Listener extends ProcessOutput.ReportHandler {
@@ -82,10 +89,10 @@ public final class CommandProcess {
     }
 
     public CommandProcess(
-            ProcessContext context, Model model, long memoryMib, Placeholders values, ProcessOutput output) {
+            ProcessContext context, Model model, ProcessLimits limits, Placeholders values, ProcessOutput output) {
         this.context = context;
         this.model = model;
-        this.memoryMib = memoryMib;
+        this.limits = limits;
         this.values = values;
         this.output = output;
         this.health = new ProcessHealth(model, values.port(), clock);
@@ -121,6 +128,20 @@ public final class CommandProcess {
     /** Null until the sandbox exists. */
     public @Nullable ControlSocket getSocket() {
         return socket;
+    }
+
+    /** Blocks. Called only once the command has been launched. Its memory never falls, since a process need not return any. */
+    public void updateLimits(ProcessLimits needed) throws IOException {
+        ProcessLimits previous = limits;
+        ProcessLimits next = new ProcessLimits(Math.max(previous.memoryMib(), needed.memoryMib()), needed.slotCount());
+        Cgroups.Group group = cgroup;
+        if (group != null && !next.equals(previous)) {
+            group.setLimits(next);
+        }
+        if (next.getEnforcedMemoryMib() > previous.getEnforcedMemoryMib()) {
+            requireNonNull(task).resizeStorage(next.getEnforcedMemoryMib());
+        }
+        limits = next;
     }
 
     CompletableFuture<?> getStopRequest() {
@@ -177,8 +198,11 @@ public final class CommandProcess {
         try {
             int status = runCommand(listener, permit);
             String lastLine = stopRequest.isDone() ? "" : output.getLastLine();
-            return health.getFailure().getNow(context.monitor().describeExit(status))
-                    + (lastLine.isEmpty() ? "" : "; its last line: " + lastLine);
+            return (exceededMemory
+                            ? "the command was killed, since it exceeded its memory of %d MiB"
+                                    .formatted(limits.getEnforcedMemoryMib())
+                            : health.getFailure().getNow(context.monitor().describeExit(status)))
+                    + (lastLine.isEmpty() ? "" : ProcessText.LAST_LINE_PREFIX + lastLine);
         } catch (IOException | OutOfMemoryError e) {
             return abortLaunch(listener, e);
         } catch (InterruptedException e) {
@@ -206,6 +230,7 @@ public final class CommandProcess {
                     startThread(() -> output.readLines(handle.getStandardError(), null)),
                     startThread(() -> output.readLines(handle.getStandardOutput(), handler)));
             health.setInit(handle.getInit());
+            cgroup = context.cgroups().createGroup(handle.getCommandPid(), limits);
             ControlSocket created =
                     new ControlSocket(context.selector(), handle.getInit(), output, handler, listener::onSubscribed);
             socket = created;
@@ -217,6 +242,7 @@ public final class CommandProcess {
             handle.killTask();
             listener.onKilled();
             handle.destroyTask();
+            removeCgroup();
             if (socket != null) {
                 socket.close();
             }
@@ -229,6 +255,14 @@ public final class CommandProcess {
         return status;
     }
 
+    private void removeCgroup() {
+        try (Cgroups.Group group = cgroup) {
+            exceededMemory = group != null && group.hasExceededMemory();
+        } catch (IOException e) {
+            output.logLine("cannot read the events of its cgroup: " + e.getMessage());
+        }
+    }
+
     private TaskDriver.TaskConfig createConfig() {
         Map<String, String> environment = new HashMap<>(model.getEnvironment());
         environment.replaceAll((_, value) -> values.expandText(value));
@@ -237,7 +271,7 @@ public final class CommandProcess {
         }
         environment.put(ControlSocket.VARIABLE, ControlSocket.PATH.toString());
         return new TaskDriver.TaskConfig(
-                model.createLaunchCommand().stream().map(values::expandText).toList(), environment, memoryMib);
+                model.createLaunchCommand().stream().map(values::expandText).toList(), environment, limits);
     }
 
     private GracefulStop.@Nullable Result runUntilStopped(

@@ -3,9 +3,11 @@ package io.edgebid.node.executor.command;
 import io.edgebid.node.config.ProcessExecutorConfig.Model;
 import io.edgebid.node.executor.control.ControlSelector;
 import io.edgebid.node.executor.control.SecretReferences;
+import io.edgebid.node.executor.control.TaskLogs;
 import io.edgebid.node.executor.driver.TaskDriver;
 import io.edgebid.node.executor.fencing.Watchdog;
 import io.edgebid.node.executor.health.HealthMonitor;
+import io.edgebid.node.executor.resource.Cgroups;
 import io.edgebid.node.executor.resource.LaunchQueue;
 import io.edgebid.node.executor.resource.TaskHost;
 import io.edgebid.node.executor.sandbox.TaskFileSystem;
@@ -20,6 +22,8 @@ public record ProcessContext(
         TaskDriver driver,
         LaunchQueue launches,
         ControlSelector selector,
+        TaskLogs logs,
+        Cgroups cgroups,
         EventLoop loop,
         int stopTimeoutMs) {
     static Thread startThread(Runnable action) {

@@ -12,10 +12,12 @@ import io.edgebid.node.executor.control.Instruction;
 import io.edgebid.node.executor.control.ProcessOutput;
 import io.edgebid.node.executor.control.ProcessOutput.Report;
 import io.edgebid.node.executor.control.SecretReferences;
+import io.edgebid.node.executor.control.TaskLogs;
 import io.edgebid.node.executor.control.TaskReports;
 import io.edgebid.node.executor.fencing.LeaseDeadline;
 import io.edgebid.node.executor.health.ProcessHealth;
 import io.edgebid.node.executor.resource.PendingReleases;
+import io.edgebid.node.executor.resource.ProcessLimits;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.util.concurrent.CompletableFuture;
@@ -64,7 +66,7 @@ public final class TaskProcess implements TaskExecutor.Execution, CommandProcess
         this.process = new CommandProcess(
                 context,
                 launch.model(),
-                launch.assignment().getSpec().getMemoryMib(),
+                ProcessLimits.of(launch.assignment().getSpec()),
                 launch.createPlaceholders(),
                 output);
         this.reports = launch.createReports(context.host(), this);
@@ -73,6 +75,7 @@ public final class TaskProcess implements TaskExecutor.Execution, CommandProcess
 
     /** {@code releaseResources} runs on the event loop, once the process and its descendants are gone. */
     public void start(long expiryNanos, Runnable releaseResources) {
+        TaskLogs.Entry log = context.logs().openEntry(launch.assignment(), output);
         deadline.setExpiry(expiryNanos);
         var _ = process.getHealth().getReadiness().thenRun(this::notifyWorker);
         var _ = CompletableFuture.anyOf(memoryFree, process.getStopRequest())
@@ -80,6 +83,7 @@ public final class TaskProcess implements TaskExecutor.Execution, CommandProcess
                         null, PendingReleases.computeTimeoutMs(context.stopTimeoutMs(), launch.model()), MILLISECONDS)
                 .thenRun(() -> process.start(launch.assignment().getSpec().getPriority(), this, cause -> {
                     releaseResources.run();
+                    log.close();
                     result = reports.describeEnd(cause);
                     onChanged.accept(context.loop().nanoTime());
                 }));

@@ -39,6 +39,8 @@ public final class ProcessOutput {
     /** The latest lines, if they were omitted. They often say why a process exits. */
     private final Deque<String> omittedLines = new ArrayDeque<>();
 
+    private final RecentLines recentLines = new RecentLines();
+
     private volatile Line lastErrorLine = new Line("", 0);
     private volatile Line lastOutputLine = new Line("", 0);
     private long intervalStartNanos = System.nanoTime();
@@ -153,11 +155,20 @@ public final class ProcessOutput {
         reader.endInput();
     }
 
+    SecretReferences getSecrets() {
+        return secrets;
+    }
+
+    RecentLines getRecentLines() {
+        return recentLines;
+    }
+
     LineReader createReader(@Nullable ReportHandler handler) {
         return new LineReader(handler);
     }
 
     public synchronized void logLine(String line) {
+        recentLines.addLine(line, secrets.getRecordCount());
         if (System.nanoTime() - intervalStartNanos > TimeUnit.SECONDS.toNanos(LOG_INTERVAL_SECONDS)) {
             intervalStartNanos = System.nanoTime();
             intervalLineCount = 0;
@@ -182,6 +193,7 @@ public final class ProcessOutput {
     public synchronized void logEnd(String cause) {
         omittedLines.forEach(line -> log.accept(truncateLine(secrets.redactSecrets(line))));
         omittedLines.clear();
+        recentLines.addLine(cause, secrets.getRecordCount());
         log.accept(cause);
     }
 
@@ -206,7 +218,7 @@ public final class ProcessOutput {
         return bytes.substring(0, Math.min(bytes.size(), MAX_LINE_BYTES)).toStringUtf8();
     }
 
-    private static String truncateLine(String line) {
+    static String truncateLine(String line) {
         return line.substring(0, Math.min(line.length(), MAX_LOGGED_LINE_LENGTH));
     }
 }

@@ -32,8 +32,11 @@ public final class SandboxDriver implements TaskDriver {
 
     @Override
     public TaskHandle startTask(long creatorPid, TaskConfig config) throws IOException, InterruptedException {
-        SandboxSpec spec =
-                fileSystem.planSandbox(creatorPid, config.command(), config.environment(), config.memoryMib());
+        SandboxSpec spec = fileSystem.planSandbox(
+                creatorPid,
+                config.command(),
+                config.environment(),
+                config.limits().getEnforcedMemoryMib());
         Sandbox sandbox = connectClient(creatorPid).startSandbox(spec);
         List<Closeable> streams = new ArrayList<>();
         boolean attached = false;
@@ -48,14 +51,7 @@ public final class SandboxDriver implements TaskDriver {
             ProcessHandle init = ProcessHandle.of(sandbox.getHolderPid())
                     .flatMap(ChildProcesses::findChild)
                     .orElseThrow(() -> new IOException("cannot find the first process of its sandbox"));
-            TaskHandle task = new Task(
-                    init,
-                    sandbox.getCommandPid(),
-                    new ProcessDescriptor(init),
-                    input,
-                    output,
-                    errors,
-                    sandbox.getExitStatus());
+            TaskHandle task = new Task(init, sandbox, new ProcessDescriptor(init), input, output, errors);
             attached = true;
             return task;
         } finally {
@@ -77,16 +73,25 @@ public final class SandboxDriver implements TaskDriver {
 
     private record Task(
             ProcessHandle init,
-            long commandPid,
+            Sandbox sandbox,
             ProcessDescriptor descriptor,
             OutputStream input,
             InputStream output,
-            InputStream errors,
-            CompletableFuture<Integer> exitStatus)
+            InputStream errors)
             implements TaskHandle {
         @Override
         public ProcessHandle getInit() {
             return init;
+        }
+
+        @Override
+        public long getCommandPid() {
+            return sandbox.getCommandPid();
+        }
+
+        @Override
+        public void resizeStorage(long storageMib) throws IOException {
+            sandbox.resizeStorage(storageMib);
         }
 
         @Override
@@ -115,7 +120,7 @@ public final class SandboxDriver implements TaskDriver {
 
         @Override
         public CompletableFuture<Integer> waitForTask() {
-            return exitStatus;
+            return sandbox.getExitStatus();
         }
 
         @Override
@@ -129,8 +134,8 @@ public final class SandboxDriver implements TaskDriver {
          */
         private boolean waitUntilGone(int timeoutMs) throws IOException {
             return descriptor.waitForExit(timeoutMs)
-                    || (exitStatus.isDone()
-                            && ChildProcesses.isZombie(commandPid)
+                    || (waitForTask().isDone()
+                            && ChildProcesses.isZombie(getCommandPid())
                             && ChildProcesses.listChildren(init).isEmpty());
         }
 

@@ -10,6 +10,8 @@ public interface TaskHandle {
     /** Returns the first process of the task's PID namespace. It runs until the task is killed. */
     ProcessHandle getInit();
 
+    long getCommandPid();
+
     OutputStream getStandardInput();
 
     InputStream getStandardOutput();
@@ -18,6 +20,9 @@ public interface TaskHandle {
 
     /** Lets the command run. The kernel's timer must already cover its lease. */
     void releaseTask();
+
+    /** Sets the size of its private directories, and blocks until that holds. */
+    void resizeStorage(long storageMib) throws IOException;
 
     /** Completes with the command's exit status. Its descendants may still run. */
     CompletableFuture<Integer> waitForTask();

@@ -20,6 +20,8 @@ import java.util.Set;
  * them only once the host's root is gone, so no link in a shared path can lead one of its writes outside.
  */
 final class RootBuilder implements AutoCloseable {
+    static final String CONTROL_DIRECTORY = "/.edgebid";
+
     /** Any directory of the host would do. */
     private static final String STAGING_DIRECTORY = "/dev";
     /** One for each page, since empty files occupy memory too. */
@@ -29,6 +31,7 @@ final class RootBuilder implements AutoCloseable {
             List.of("/proc/sys", "/proc/sysrq-trigger", "/proc/irq", "/proc/bus");
 
     private static final long MS_NOSUID_NODEV = 2 | 4;
+    private static final long MS_REMOUNT = 32;
     private static final long MNT_DETACH = 2;
     private static final int DIRECTORY_MODE = Integer.parseInt("755", 8);
     private static final int PRIVATE_MODE = Integer.parseInt("1777", 8);
@@ -89,9 +92,18 @@ final class RootBuilder implements AutoCloseable {
         treesByPath.values().forEach(tree -> SystemCalls.closeFile(tree.descriptor()));
     }
 
-    /** All share one tmpfs. The kernel charges its files to no process, so its OOM killer would pick other tasks. */
+    /** The calling thread must be in the sandbox's mount namespace. */
+    static void resizeStorage(long storageMib) throws IOException {
+        callFunction("mount", "", CONTROL_DIRECTORY, "", MS_REMOUNT | MS_NOSUID_NODEV, formatSize(storageMib));
+    }
+
+    private static String formatSize(long storageMib) {
+        return "size=" + storageMib + "m,nr_inodes=" + storageMib * FILES_PER_MIB;
+    }
+
+    /** All share one tmpfs. Without a cgroup, only its size keeps its files from the memory of other tasks. */
     private void createPrivateDirectories() throws IOException {
-        mountTmpfs(STAGING_DIRECTORY, "size=" + spec.storageMib() + "m,nr_inodes=" + spec.storageMib() * FILES_PER_MIB);
+        mountTmpfs(STAGING_DIRECTORY, formatSize(spec.storageMib()));
         for (Mount mount : spec.mounts()) {
             if (mount.kind() == Kind.PRIVATE) {
                 String directory = STAGING_DIRECTORY + "/" + treesByPath.size();

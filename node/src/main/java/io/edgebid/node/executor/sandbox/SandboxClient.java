@@ -1,5 +1,7 @@
 package io.edgebid.node.executor.sandbox;
 
+import static java.util.Objects.requireNonNull;
+
 import io.edgebid.node.executor.linux.Signals;
 import java.io.BufferedInputStream;
 import java.io.BufferedOutputStream;
@@ -15,7 +17,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
-import org.jspecify.annotations.Nullable;
 
 /** The node's connection to the {@link SandboxServer} of one watchdog process. It ends with that process. */
 public final class SandboxClient {
@@ -25,6 +26,10 @@ public final class SandboxClient {
     private final Map<Long, Sandbox> sandboxesById = new ConcurrentHashMap<>();
     private final AtomicLong nextId = new AtomicLong();
     private volatile boolean ended;
+
+    private interface Content {
+        void writeTo(DataOutputStream output) throws IOException;
+    }
 
     /** The watchdog is the parent of {@code creatorPid}. */
     public SandboxClient(long creatorPid) throws IOException {
@@ -50,7 +55,7 @@ public final class SandboxClient {
         Sandbox sandbox = new Sandbox(nextId.getAndIncrement());
         sandboxesById.put(sandbox.id, sandbox);
         try {
-            sendRequest(SandboxServer.START, sandbox.id, spec);
+            sendRequest(SandboxServer.START, sandbox.id, spec::writeTo);
             sandbox.pids.join();
             return sandbox;
         } catch (IOException | CompletionException e) {
@@ -63,15 +68,13 @@ public final class SandboxClient {
         return Path.of("/proc/" + pid + "/fd/" + descriptor);
     }
 
-    private synchronized void sendRequest(byte type, long id, @Nullable SandboxSpec spec) throws IOException {
+    private synchronized void sendRequest(byte type, long id, Content content) throws IOException {
         if (ended) {
             throw new IOException("the watchdog process exited");
         }
         requests.writeByte(type);
         requests.writeLong(id);
-        if (spec != null) {
-            spec.writeTo(requests);
-        }
+        content.writeTo(requests);
         requests.flush();
     }
 
@@ -132,10 +135,29 @@ public final class SandboxClient {
             return exitStatus;
         }
 
+        /** Blocks. Does nothing once the command has exited. */
+        public void resizeStorage(long storageMib) throws IOException {
+            Sandbox request = new Sandbox(nextId.getAndIncrement());
+            sandboxesById.put(request.id, request);
+            sendRequest(SandboxServer.RESIZE, request.id, output -> {
+                output.writeLong(getHolderPid());
+                output.writeLong(storageMib);
+            });
+            try {
+                var _ = CompletableFuture.anyOf(request.exitStatus, request.pids, exitStatus)
+                        .join();
+            } catch (CompletionException e) {
+                throw new IOException(
+                        "cannot resize its private directories: "
+                                + requireNonNull(e.getCause()).getMessage(),
+                        e);
+            }
+        }
+
         /** Aborts it unless the caller is {@code attached} to its streams. */
         public void endStart(boolean attached) {
             try {
-                sendRequest(attached ? SandboxServer.ATTACHED : SandboxServer.ABORT, id, null);
+                sendRequest(attached ? SandboxServer.ATTACHED : SandboxServer.ABORT, id, _ -> {});
             } catch (IOException _) {
                 // It has ended with the watchdog.
             }

@@ -50,11 +50,11 @@ final class SandboxRun {
     /** Builds the sandbox inside the namespaces of {@code creatorPid}, and spawns its command. */
     void startCommand(long creatorPid, List<String> holderCommand) throws IOException {
         SystemCalls.unshareFileSystem();
-        enterNamespaces(creatorPid, "mnt", "pid_for_children");
+        enterNamespaces(procDescriptor, creatorPid, "mnt", "pid_for_children");
         List<Integer> streams =
                 List.of(openPipe().readEnd(), openPipe().writeEnd(), openPipe().writeEnd());
         startHolder(holderCommand, streams);
-        enterNamespaces(holderPid, "mnt", "ipc", "pid_for_children");
+        enterNamespaces(procDescriptor, holderPid, "mnt", "ipc", "pid_for_children");
         // The first process keeps the node's priority, since it carries out the kill.
         SystemCalls.raiseNiceness(Namespaces.TASK_NICENESS);
         try (RootBuilder builder = new RootBuilder(spec)) {
@@ -124,7 +124,7 @@ final class SandboxRun {
         return pipe;
     }
 
-    private void enterNamespaces(long pid, String... types) throws IOException {
+    static void enterNamespaces(int procDescriptor, long pid, String... types) throws IOException {
         for (String type : types) {
             int namespace = SystemCalls.openFileAt(procDescriptor, pid + "/ns/" + type);
             try {

@@ -45,6 +45,9 @@ public final class SandboxServer {
     /** Has the command's status. */
     static final byte EXITED = 5;
 
+    /** Has an id of its own, a holder's pid and its new storage in MiB. The reply is {@link #EXITED} or {@link #FAILED}. */
+    static final byte RESIZE = 6;
+
     private static final int STACK_BYTES = 256 << 10;
 
     private final long creatorPid;
@@ -99,11 +102,11 @@ public final class SandboxServer {
             long id = requests.readLong();
             if (type == START) {
                 SandboxSpec spec = SandboxSpec.readFrom(requests);
-                try {
-                    startThread(() -> runSandbox(id, spec));
-                } catch (OutOfMemoryError e) {
-                    sendReply(FAILED, id, String.valueOf(e.getMessage()));
-                }
+                startRequest(id, () -> runSandbox(id, spec));
+            } else if (type == RESIZE) {
+                long holderPid = requests.readLong();
+                long storageMib = requests.readLong();
+                startRequest(id, () -> resizeStorage(id, holderPid, storageMib));
             } else {
                 CompletableFuture<Boolean> attachment = attachmentsById.remove(id);
                 if (attachment != null) {
@@ -111,6 +114,26 @@ public final class SandboxServer {
                 }
             }
         }
+    }
+
+    private void startRequest(long id, Action action) throws IOException {
+        try {
+            startThread(action);
+        } catch (OutOfMemoryError e) {
+            sendReply(FAILED, id, String.valueOf(e.getMessage()));
+        }
+    }
+
+    private void resizeStorage(long id, long holderPid, long storageMib) throws IOException {
+        try {
+            SystemCalls.unshareFileSystem();
+            SandboxRun.enterNamespaces(procDescriptor, holderPid, "mnt");
+            RootBuilder.resizeStorage(storageMib);
+        } catch (IOException e) {
+            sendReply(FAILED, id, String.valueOf(e.getMessage()));
+            return;
+        }
+        sendReply(EXITED, id, "0");
     }
 
     private void runSandbox(long id, SandboxSpec spec) throws IOException {

@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 /** Lists, at each start, what a task may read and write. Nothing else exists for it. */
 public final class TaskFileSystem implements AutoCloseable {
     /** Has the control socket and the state files. No path of the host is mounted above it. */
-    public static final Path CONTROL_DIRECTORY = Path.of("/.edgebid");
+    public static final Path CONTROL_DIRECTORY = Path.of(RootBuilder.CONTROL_DIRECTORY);
 
     /** Programs, libraries, accelerator drivers, name resolution, certificates and time zones, as globs by directory. */
     private static final Map<String, String> SYSTEM_GLOBS = Map.of(
@@ -41,8 +41,6 @@ public final class TaskFileSystem implements AutoCloseable {
             "/var/lib", "ca-certificates");
 
     private static final List<String> PRIVATE_DIRECTORIES = List.of("/tmp", "/var/tmp", "/dev/shm", "/dev/mqueue");
-    /** Leaves room for the temporary files and shared memory of a task that declares little memory. */
-    private static final long MIN_STORAGE_MIB = 64;
 
     private static final Path ROOT = Path.of("/");
     private static final Path PROC = Path.of("/proc");
@@ -158,7 +156,7 @@ public final class TaskFileSystem implements AutoCloseable {
         }
         return new SandboxSpec(
                 plan.createMounts(),
-                Math.max(MIN_STORAGE_MIB, memoryMib),
+                memoryMib,
                 startDirectory.toString(),
                 Namespaces.wrapCommand(command, environment),
                 Namespaces.listAliases(environment),

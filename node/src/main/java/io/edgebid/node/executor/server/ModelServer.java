@@ -20,6 +20,7 @@ import io.edgebid.node.executor.control.SecretReferences;
 import io.edgebid.node.executor.health.ProcessHealth;
 import io.edgebid.node.executor.resource.LaunchQueue;
 import io.edgebid.node.executor.resource.TaskHost;
+import io.edgebid.node.executor.resource.ProcessLimits;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.net.URI;
@@ -34,12 +35,16 @@ import org.jspecify.annotations.Nullable;
 
 /** The process of one model server. It writes its tasks' instructions, and passes each report to its task. */
 final class ModelServer implements CommandProcess.Listener {
+    /** For the JVM of an adapter, which no model declares. */
+    private static final int ADAPTER_MIB = 256;
+
     private static final long MAX_SUSPECT_AGE = Timing.fromMillis(60_000);
     /** The tasks that restart after one crash start within this time. */
     private static final long MIN_CLEARED_LEAD = Timing.fromMillis(2000);
 
     private final ProcessContext context;
     private final String name;
+    private final int ownMib;
     private final SecretReferences secrets;
     private final ProcessOutput output;
     private final CommandProcess process;
@@ -56,8 +61,8 @@ final class ModelServer implements CommandProcess.Listener {
     /** Why the node killed a server that had not failed by itself, or empty. */
     private volatile String killReason = "";
 
-    /** {@code memoryMib} limits its private directories. */
-    ModelServer(ProcessContext context, ModelStore.Key key, Model model, long memoryMib, Placeholders values) {
+    /** Until it has a task, it may use the memory of one with {@code taskMib}. */
+    ModelServer(ProcessContext context, ModelStore.Key key, Model model, int taskMib, Placeholders values) {
         this.context = context;
         this.name = "server of %s on machine %d%s"
                 .formatted(key.model(), key.machine(), key.device().isEmpty() ? "" : ", device " + key.device());
@@ -66,7 +71,9 @@ final class ModelServer implements CommandProcess.Listener {
         this.probeValues = values.withHost(TaskHost.toProbeAddress(values.host()));
         this.secrets = context.createSecrets(model);
         this.output = new ProcessOutput(secrets, line -> ProcessOutput.writeLog(name, line));
-        this.process = new CommandProcess(context, model, memoryMib, values, output);
+        this.ownMib = requireNonNull(model.server()).weightsMib() + (model.adapter() == null ? 0 : ADAPTER_MIB);
+        this.process =
+                new CommandProcess(context, model, new ProcessLimits((long) ownMib + taskMib, 1), values, output);
     }
 
     /**
@@ -214,6 +221,9 @@ final class ModelServer implements CommandProcess.Listener {
             if (instruction == null) {
                 continue;
             }
+            if (!instruction.op().equals("stop") && !instruction.op().equals("checkpoint")) {
+                updateLimits();
+            }
             // The kernel must enforce the lease before the task can publish. Another namespace means that this server
             // is dying.
             if (instruction.op().equals("start") && context.watchdog().armTimer() != creatorPid) {
@@ -226,6 +236,18 @@ final class ModelServer implements CommandProcess.Listener {
                 input.write('\n');
                 input.flush();
             }
+        }
+    }
+
+    /** A server that cannot get its tasks' memory would crash later, with a less useful cause. */
+    private void updateLimits() throws IOException {
+        try {
+            process.updateLimits(tasksById.values().stream()
+                    .map(ServerTask::getLimits)
+                    .reduce(new ProcessLimits(ownMib, 0), ProcessLimits::plus));
+        } catch (IOException e) {
+            getHealth().getFailure().complete("cannot raise its limits: " + e.getMessage());
+            throw e;
         }
     }
 

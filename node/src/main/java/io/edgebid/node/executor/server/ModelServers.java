@@ -234,12 +234,7 @@ public final class ModelServers implements ModelStore {
                 key,
                 limits.maxTasks(),
                 requireNonNull(estimateCost(spec)),
-                new ModelServer(
-                        context,
-                        key,
-                        model,
-                        limits.weightsMib() + (long) limits.maxTasks() * spec.getMemoryMib(),
-                        values),
+                new ModelServer(context, key, model, spec.getMemoryMib(), values),
                 port,
                 nowNanos);
         instances.put(key, instance);

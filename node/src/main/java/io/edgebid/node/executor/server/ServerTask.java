@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import com.google.protobuf.ByteString;
+import io.edgebid.api.ProcessText;
 import io.edgebid.core.proto.Assignment;
 import io.edgebid.core.proto.Checkpoint;
 import io.edgebid.core.worker.PreparedExecution;
@@ -18,6 +19,7 @@ import io.edgebid.node.executor.control.Instruction;
 import io.edgebid.node.executor.control.ProcessOutput;
 import io.edgebid.node.executor.control.ProcessOutput.Report;
 import io.edgebid.node.executor.control.SecretReferences;
+import io.edgebid.node.executor.control.TaskLogs;
 import io.edgebid.node.executor.control.TaskReports;
 import io.edgebid.node.executor.fencing.LeaseDeadline;
 import io.edgebid.node.executor.health.ActiveClock;
@@ -25,6 +27,7 @@ import io.edgebid.node.executor.health.PortHealth;
 import io.edgebid.node.executor.health.ProcessHealth;
 import io.edgebid.node.executor.resource.FailedStart;
 import io.edgebid.node.executor.resource.PendingReleases;
+import io.edgebid.node.executor.resource.ProcessLimits;
 import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongConsumer;
@@ -58,6 +61,7 @@ public final class ServerTask implements PreparedExecution, TaskExecutor.Executi
     private TaskReports reports;
     private LongConsumer onChanged;
     private @Nullable ModelServer server;
+    private TaskLogs.@Nullable Entry log;
     private Stage requested = Stage.NONE;
     private Stage sent = Stage.NONE;
     private boolean startSent;
@@ -117,6 +121,10 @@ public final class ServerTask implements PreparedExecution, TaskExecutor.Executi
         return end;
     }
 
+    synchronized ProcessLimits getLimits() {
+        return ProcessLimits.of(launch.assignment().getSpec());
+    }
+
     synchronized long getStartNanos() {
         return startNanos;
     }
@@ -127,6 +135,7 @@ public final class ServerTask implements PreparedExecution, TaskExecutor.Executi
 
     synchronized void attachServer(ModelServer newServer) {
         server = newServer;
+        log = context.logs().openEntry(launch.assignment(), newServer.getOutput());
         startWait();
         newServer.addTask(this);
         queueInstruction();
@@ -165,6 +174,9 @@ public final class ServerTask implements PreparedExecution, TaskExecutor.Executi
             launch = launch.withAssignment(assignment);
             // The endpoint may have the fencing token.
             reports = launch.createReports(context.host(), this);
+            if (log != null) {
+                log.setFencingToken(assignment.getFencingToken());
+            }
             deadline.setExpiry(expiryNanos);
             requested = Stage.START;
             startWait();
@@ -275,7 +287,11 @@ public final class ServerTask implements PreparedExecution, TaskExecutor.Executi
     synchronized void fail(String cause) {
         if (requested != Stage.STOP) {
             failure = cause;
-            ProcessOutput.writeLog(launch.formatName(), cause);
+            if (server == null) {
+                ProcessOutput.writeLog(launch.formatName(), cause);
+            } else {
+                logLine(cause);
+            }
             stop();
             notifyWorker();
         }
@@ -336,7 +352,7 @@ public final class ServerTask implements PreparedExecution, TaskExecutor.Executi
             case "prepared" -> handlePrepared();
             case "stopped" -> handleStopped();
             case "failed" ->
-                fail("the model server reported: "
+                fail(ProcessText.SERVER_REPORT_PREFIX
                         + requireNonNull(server).getOutput().toPublicText(report.getText()));
             case "heartbeat" -> {}
             default -> handleExecutionReport(report);
@@ -502,6 +518,9 @@ public final class ServerTask implements PreparedExecution, TaskExecutor.Executi
         stopped = true;
         deadline.remove();
         context.monitor().removePort(port);
+        if (log != null) {
+            log.close();
+        }
         if (server != null) {
             server.removeTask(this);
         }

@@ -1,0 +1,26 @@
+# Logs, and limits of memory
+
+## Logs
+
+| Where the output lives | Result |
+|---|---|
+| In statuses, and so in the origin's ledger | Every line would be replicated and synced, whether or not anyone reads it |
+| In files of the node | Survives a restart, but a full disk then stops the log of its site, and secrets need redaction before each write |
+| **In the node's memory, read by a call from the node that has the request** | Chosen. No leader carries it. A node's restart loses it, and only its own log then has the lines |
+
+The task's history names the nodes. A node answers only for tasks of the caller's own site, which its certificate proves.
+
+A failure's text carries the last line through histories, quarantines and events. Filtering each conversion would miss the next route, so `Responder` filters every response for a token below `operator`.
+Dropping the line from failures would be simpler, but `apply` and the dashboard would no longer say why a version failed.
+
+## Limits
+
+The node moves the command into its cgroup while that still waits for its first line, so no descendant is outside. `posix_spawn` could do so only from glibc 2.39.
+It takes over only a cgroup in which it is alone, so a node that was started from a shell changes nothing.
+
+A server's `memory.max` and its tmpfs follow the most that its tasks have needed together. Lowering them when a task leaves would kill a server whose allocator keeps freed memory.
+So a server can keep more than the ledger commits, until it is unloaded.
+
+The tmpfs was sized from the first task, so a camera of 512 MiB crashed the server of one of 16 MiB. A thread of the watchdog now remounts it before each `prepare` and `start` that needs more.
+
+The development host has the controllers only in version 1. `tools/test/cgroup-vm` runs `ProcessLimitsTest` on Debian's kernel 6.1 under QEMU. It has not run under systemd.

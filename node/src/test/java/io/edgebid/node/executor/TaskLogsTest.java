@@ -1,0 +1,63 @@
+package io.edgebid.node.executor;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.edgebid.core.proto.LogLine;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class TaskLogsTest extends ModelServerFixture {
+    @Test
+    void keepsAllOutputOfAFailedCommandWithoutItsParameters() throws Exception {
+        otherModel.put(
+                "command",
+                ProcessWorker.createShellCommand(
+                        "seq 300; echo edgebid:ready; echo cannot open rtsp://camera-7; exit 3"));
+        startWorker();
+
+        worker.startTask("other", "rtsp://camera-7", 3_600_000).waitUntilEnded();
+
+        assertThat(readTexts("", "task-1"))
+                .hasSize(302)
+                .startsWith("1", "2")
+                .contains("300", "cannot open {parameters}")
+                .last()
+                .asString()
+                .startsWith("the command exited with status 3");
+        assertThat(readTexts("another-origin", "task-1")).isEmpty();
+    }
+
+    @Test
+    void keepsTheEndOfALongOutput() throws Exception {
+        otherModel.put("command", ProcessWorker.createShellCommand("seq 100000"));
+        startWorker();
+
+        worker.startTask("other").waitUntilEnded();
+
+        assertThat(readTexts("", "task-1")).hasSizeBetween(500, 1000).contains("100000");
+    }
+
+    @Test
+    void taskOfAServerHasOnlyTheLinesOfItsOwnTime() throws Exception {
+        startWorker();
+        ProcessWorker.Task first = startReadyTask("log a");
+        worker.waitUntil(() -> !readTexts("", first.getTaskId()).isEmpty());
+        first.stop();
+        first.waitUntilEnded();
+
+        ProcessWorker.Task second = startReadyTask("log b");
+        worker.waitUntil(() -> !readTexts("", second.getTaskId()).isEmpty());
+
+        assertThat(readTexts("", first.getTaskId())).containsExactly("opening log a");
+        assertThat(readTexts("", second.getTaskId())).containsExactly("opening log b");
+    }
+
+    private List<String> readTexts(String origin, String taskId) {
+        return worker
+                .callExecutor((executor, _) -> executor.getLogs().readLines(origin, taskId))
+                .getLinesList()
+                .stream()
+                .map(LogLine::getText)
+                .toList();
+    }
+}
