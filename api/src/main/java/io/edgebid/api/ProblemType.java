@@ -6,7 +6,7 @@ import java.util.Locale;
 public enum ProblemType {
     INVALID_REQUEST(400, "Invalid request"),
     UNAUTHORIZED(401, "Missing or invalid bearer token"),
-    FORBIDDEN(403, "The token is read-only"),
+    FORBIDDEN(403, "The token's role is too low"),
     ROUTE_NOT_FOUND(404, "Route not found"),
     TASK_NOT_FOUND(404, "Task not found"),
     METHOD_NOT_ALLOWED(405, "Method not allowed"),

@@ -21,6 +21,7 @@ import io.edgebid.cli.site.DrainCommand;
 import io.edgebid.cli.site.EventsCommand;
 import io.edgebid.cli.site.HistoryCommand;
 import io.edgebid.cli.site.LogsCommand;
+import io.edgebid.cli.site.ModelCommand;
 import io.edgebid.cli.site.OffloadCommand;
 import io.edgebid.cli.site.RecallCommand;
 import io.edgebid.cli.site.RefusalsCommand;
@@ -62,6 +63,7 @@ public final class Main {
             ScenarioCommand.class,
             SubmitCommand.class,
             ApplyCommand.class,
+            ModelCommand.class,
             OffloadCommand.class,
             RecallCommand.class,
             ShedCommand.class,

@@ -72,7 +72,7 @@ class CounterExampleTest {
         models.put("redirecting", createModel("sh", "-c", "echo edgebid:ready rtsp://relay; sleep 600"));
         JsonFiles.write(
                 directory.resolve("executor.json"),
-                new ProcessExecutorConfig(models, null, EXAMPLE.toString(), null, null, null, null, null));
+                new ProcessExecutorConfig(models, null, EXAMPLE.toString(), null, null, null, null, null, null, null));
         Files.copy(EXAMPLE.resolve("city.json"), directory.resolve("city.json"));
         commands.runCommand(0, "cluster up --city city.json --dir city --process-executor executor.json");
         manifest = ClusterManifest.read(directory.resolve("city"));

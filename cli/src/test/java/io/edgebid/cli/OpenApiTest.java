@@ -107,7 +107,7 @@ class OpenApiTest {
         for (JsonNode content : document.findValues("content")) {
             JsonNode schema = content.findValue("schema");
             String name = schema.get("$ref").asText().replaceFirst(".*/", "");
-            if (!Set.of("Metrics", "Document").contains(name)) {
+            if (!Set.of("Metrics", "Document", "ModelDefinition").contains(name)) {
                 compareSchema(schema, Class.forName("io.edgebid.api." + name));
             }
         }
@@ -134,6 +134,9 @@ class OpenApiTest {
         callRoute("GET /v1/tasks/{id}", "missing", "", 404);
         callRoute("POST /v1/site/recover", "", "", 409);
         callRoute("DELETE /v1/sites/{id}", "b", "", 400);
+        String model = "{\"image\": \"127.0.0.1:1/detector@sha256:" + "0".repeat(64) + "\"}";
+        callRoute("PUT /v1/models/{name}", "detector", model, 403);
+        callRoute("DELETE /v1/models/{name}", "detector", "", 403);
         for (String method : List.of("GET", "POST", "DELETE")) {
             for (String route : operationsByRoute.keySet()) {
                 if (route.startsWith(method) && (method.equals("GET") || !validatedRoutes.contains(route))) {

@@ -14,6 +14,7 @@ import io.edgebid.api.EventFilter;
 import io.edgebid.api.GuestListing;
 import io.edgebid.api.HoldListing;
 import io.edgebid.api.MachineListing;
+import io.edgebid.api.ModelListing;
 import io.edgebid.api.MoveRequest;
 import io.edgebid.api.NodeHealth;
 import io.edgebid.api.NodeInfo;
@@ -244,6 +245,20 @@ public final class SiteClient {
                 generateKey(),
                 TaskLog.class,
                 RetryPolicy.EACH_NODE_ONCE));
+    }
+
+    /** Adds a version of a model, and returns that model's versions. {@code definition} becomes JSON. It needs an admin's token. */
+    public CompletableFuture<ModelListing> putModel(String name, Object definition) {
+        return callLeader(
+                HttpMethod.PUT, "/v1/models/" + encodeId(name), definition, generateKey(), ModelListing.class);
+    }
+
+    public CompletableFuture<ModelListing> deleteModel(String name) {
+        return callLeader(DELETE, "/v1/models/" + encodeId(name), null, generateKey(), ModelListing.class);
+    }
+
+    public CompletableFuture<ModelListing> listModels() {
+        return queryLeader("/v1/models", ModelListing.class);
     }
 
     /** Returns every retained refusal from {@code since} to before {@code until}. A null bound is open. */

@@ -47,11 +47,19 @@ public record CityState(
      * One token for each role.
      *
      * @param gateway null in tokens from before release 0.6.0, whose nodes would reject that role in their files
+     * @param admin the same
      */
     public record SiteTokens(
-            String operator, String readOnly, @Nullable String gateway) {
+            String operator,
+            String readOnly,
+            @Nullable String gateway,
+            @Nullable String admin) {
         static SiteTokens generate() {
-            return new SiteTokens(TokenFile.generateToken(), TokenFile.generateToken(), TokenFile.generateToken());
+            return new SiteTokens(
+                    TokenFile.generateToken(),
+                    TokenFile.generateToken(),
+                    TokenFile.generateToken(),
+                    TokenFile.generateToken());
         }
 
         Optional<String> findToken(Role role) {
@@ -60,6 +68,7 @@ public record CityState(
                         case READ_ONLY -> readOnly;
                         case GATEWAY -> gateway;
                         case OPERATOR -> operator;
+                        case ADMIN -> admin;
                     });
         }
 

@@ -50,6 +50,7 @@ final class RequestHandler {
     private final RequestTable requests;
     private final TaskTable tasks;
     private final Cancellations cancellations;
+    private final ModelRegistry registry;
 
     RequestHandler(LeaderContext context, Components components, SiteViews views) {
         this.context = context;
@@ -57,6 +58,7 @@ final class RequestHandler {
         this.views = views;
         this.requests = components.requests;
         this.tasks = context.getLedger().getTasks();
+        this.registry = new ModelRegistry(context, components.workers);
         this.cancellations = new Cancellations(context, components.origin, requests, views);
         SiteDefaultRecorder.scheduleStep(context);
     }
@@ -126,6 +128,15 @@ final class RequestHandler {
             case LIST_EVENTS -> components.eventQueries.handleQuery(caller, request.getListEvents(), firstSentNanos);
             case GET_HISTORY_TASK_ID -> answerRead(caller, views.describeHistory(request.getGetHistoryTaskId()));
             case DRY_RUN -> answerRead(caller, predictReply(request.getDryRun()));
+            case PUT_MODEL_VERSION ->
+                executeOnce(
+                        caller,
+                        request,
+                        open -> requests.answer(open, registry.putVersion(request.getPutModelVersion())));
+            case DELETE_MODEL ->
+                executeOnce(
+                        caller, request, open -> requests.answer(open, registry.deleteModel(request.getDeleteModel())));
+            case LIST_MODELS -> answerRead(caller, registry.listModels());
             case GET_SITE -> answerRead(caller, views.describeSite());
             case LIST_MACHINES -> answerRead(caller, views.listMachines());
             case LIST_PEERS -> answerRead(caller, views.listPeers());
@@ -139,7 +150,8 @@ final class RequestHandler {
     /** Its client has given up, so it could undo later requests. A placement is refused instead, and a stored answer is given. */
     private boolean isExpiredCommand(ClientRequest request, long firstSentNanos) {
         return context.getAge(firstSentNanos) >= Timing.REQUEST_TIMEOUT
-                && (request.hasCancelTaskId() || request.getDrain().hasDraining() || request.hasRemoveSiteId())
+                && (request.hasCancelTaskId()
+                        || RequestClasses.classifyRequest(request) == RequestClass.REQUEST_CLASS_MAINTENANCE)
                 && context.getLedger().getOutcomes().findByKey(request.getIdempotencyKey()) == null;
     }
 
@@ -329,6 +341,7 @@ final class RequestHandler {
 
     private SubmitTask applySiteSettings(SubmitTask submission) {
         TaskSpec.Builder spec = submission.getSpec().toBuilder().clearOriginLeaseRequired();
+        spec.setModel(registry.resolveModel(spec.getModel()));
         if (components.workers.getCapabilities().runsProcesses()) {
             spec.setProcessRequired(true);
         }

@@ -105,6 +105,7 @@ public final class SiteController {
         }
         components.models.handleReport(node, report);
         components.checkpoints.handleWorkerReport(node, report);
+        new ModelRegistry(context, components.workers).handleReport(node, report);
         dispatcher.endTransaction();
         if (!started && components.workers.countUnreportedNodes() <= 1) {
             context.schedule(LAST_REPORT_DELAY, this::start);

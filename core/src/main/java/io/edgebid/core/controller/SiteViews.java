@@ -1,11 +1,10 @@
 package io.edgebid.core.controller;
 
-import io.edgebid.core.model.Formats;
-
 import io.edgebid.core.leader.LeaderContext;
 import io.edgebid.core.ledger.Capacity;
 import io.edgebid.core.ledger.ReservationTable;
 import io.edgebid.core.ledger.TaskCounts;
+import io.edgebid.core.model.Formats;
 import io.edgebid.core.model.FrameLimits;
 import io.edgebid.core.model.Machine;
 import io.edgebid.core.model.Quorum;
@@ -262,8 +261,10 @@ record SiteViews(LeaderContext context, Components components, Quorum quorum) {
     }
 
     private PeerView describePeer(Peer peer) {
-        PeerView.Builder view =
-                PeerView.newBuilder().setSite(peer.getId()).setReachable(!components.peers.isSilent(peer)).setLacksNodeCalls(!peer.hasFormat(Formats.RELEASE_0_6));
+        PeerView.Builder view = PeerView.newBuilder()
+                .setSite(peer.getId())
+                .setReachable(!components.peers.isSilent(peer))
+                .setLacksNodeCalls(!peer.hasFormat(Formats.RELEASE_0_6));
         if (peer.getRtt().isMeasured()) {
             view.setRttMs(peer.getRtt().getMedianMillis());
         }

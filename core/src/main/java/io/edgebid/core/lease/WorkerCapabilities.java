@@ -6,8 +6,10 @@ import io.edgebid.core.model.DeviceNeeds;
 import io.edgebid.core.model.Models;
 import io.edgebid.core.model.Resources;
 import io.edgebid.core.model.Timing;
+import io.edgebid.core.proto.CatalogStatus;
 import io.edgebid.core.proto.LedgerRecord;
 import io.edgebid.core.proto.ModelDeviceNeeds;
+import io.edgebid.core.proto.ModelFetch;
 import io.edgebid.core.proto.ModelServerLimits;
 import io.edgebid.core.proto.ModelSupport;
 import io.edgebid.core.proto.ProcessNodes;
@@ -101,6 +103,26 @@ public final class WorkerCapabilities {
     /** Combines what the task declares with what the machine has reported of its model. */
     public DeviceNeeds computeDeviceNeeds(int machine, TaskSpec spec) {
         return DeviceNeeds.of(spec, findDeviceNeeds(machine, spec.getModel()), findModelServer(machine, spec) != null);
+    }
+
+    /** Returns the default instance for a machine that is unavailable, or takes no model from the API. */
+    public CatalogStatus getCatalogStatus(int machine) {
+        WorkerSession session = sessionsByMachine.get(machine);
+        return isAvailable.test(session) ? session.catalogStatus : CatalogStatus.getDefaultInstance();
+    }
+
+    /** Returns whether the machine has reported this very model. */
+    public boolean listsModel(int machine, String model) {
+        return sessionsByMachine.get(machine).models.contains(model);
+    }
+
+    /** Returns why the machine's latest attempt to fetch the model failed, or an empty text. */
+    public String findFetchError(int machine, String model) {
+        return sessionsByMachine.get(machine).modelFetches.stream()
+                .filter(fetch -> fetch.getModel().equals(model))
+                .map(ModelFetch::getFetchError)
+                .findAny()
+                .orElse("");
     }
 
     public int getMaxSlotsPerExecution(int machine) {

@@ -9,6 +9,7 @@ import io.edgebid.core.model.Timing;
 import io.edgebid.core.proto.Assignment;
 import io.edgebid.core.proto.Frame;
 import io.edgebid.core.proto.LeaseId;
+import io.edgebid.core.proto.ModelCatalog;
 import io.edgebid.core.proto.ModelInstruction;
 import io.edgebid.core.proto.Reservation;
 import io.edgebid.core.proto.SiteLeaseDuration;
@@ -220,5 +221,13 @@ public final class WorkerCommands {
             sessionsWithCommand.add(session);
         }
         return session.command;
+    }
+
+    /** The caller repeats this until the worker reports its digest. */
+    public void sendCatalog(int node, ModelCatalog catalog) {
+        WorkerSession session = sessionsByNode.get(node);
+        if (session != null) {
+            getCommand(session).setCatalog(catalog);
+        }
     }
 }

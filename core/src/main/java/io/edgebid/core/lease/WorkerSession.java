@@ -1,8 +1,10 @@
 package io.edgebid.core.lease;
 
 import io.edgebid.core.model.Timing;
+import io.edgebid.core.proto.CatalogStatus;
 import io.edgebid.core.proto.LeaseId;
 import io.edgebid.core.proto.ModelDeviceNeeds;
+import io.edgebid.core.proto.ModelFetch;
 import io.edgebid.core.proto.ModelServerLimits;
 import io.edgebid.core.proto.TaskSpec;
 import io.edgebid.core.proto.WorkerCommand;
@@ -45,6 +47,8 @@ final class WorkerSession {
     int maxSlotsPerExecution = Integer.MAX_VALUE;
     List<ModelServerLimits> modelServers = List.of();
     List<ModelDeviceNeeds> deviceNeeds = List.of();
+    CatalogStatus catalogStatus = CatalogStatus.getDefaultInstance();
+    List<ModelFetch> modelFetches = List.of();
 
     long reportSentNanos;
     long reportReceiptNanos = Timing.NEVER;
@@ -94,6 +98,8 @@ final class WorkerSession {
         maxAdmittedCount = toLimit(report.getMaxAdmittedCount());
         modelServers = report.getModelServersList();
         deviceNeeds = report.getDeviceNeedsList();
+        catalogStatus = report.getCatalogStatus();
+        modelFetches = report.getModelFetchesList();
         maxSlotsPerExecution = toLimit(report.getMaxSlotsPerExecution());
         reportReceiptNanos = nowNanos;
         disconnected = false;

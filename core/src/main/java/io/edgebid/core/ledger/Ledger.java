@@ -16,6 +16,7 @@ import io.edgebid.core.proto.LeaseId;
 import io.edgebid.core.proto.LedgerPosition;
 import io.edgebid.core.proto.LedgerRecord;
 import io.edgebid.core.proto.LedgerSnapshot;
+import io.edgebid.core.proto.ModelVersion;
 import io.edgebid.core.proto.ProcessNodes;
 import io.edgebid.core.proto.RelayedResult;
 import io.edgebid.core.proto.RequestClass;
@@ -26,10 +27,13 @@ import io.edgebid.core.proto.RowBlockHeader;
 import io.edgebid.core.proto.TaskChange;
 import io.edgebid.core.proto.TaskRecord;
 import io.edgebid.core.proto.WorkerRecord;
+import java.util.Collection;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -77,6 +81,7 @@ public final class Ledger {
     private final Map<Long, LateResult> lateResultsByExecutionId = new LinkedHashMap<>();
     private final Map<Long, RelayedResult> relayedResultsById = new LinkedHashMap<>();
     private CommitteeState committeeState = CommitteeState.getDefaultInstance();
+    private final Map<String, ModelVersion> modelVersionsById = new TreeMap<>();
     private ProcessNodes processNodes = ProcessNodes.getDefaultInstance();
     private int formatVersion;
     private long term;
@@ -212,6 +217,9 @@ public final class Ledger {
             case PUT_MACHINE_HEALTH -> capacity.setMachineHealth(record.getPutMachineHealth());
             case PUT_FORMAT_VERSION -> setFormatVersion(record.getPutFormatVersion());
             case PUT_COMMITTEE_STATE -> committeeState = record.getPutCommitteeState();
+            case PUT_MODEL_VERSION ->
+                modelVersionsById.put(record.getPutModelVersion().getId(), record.getPutModelVersion());
+            case REMOVE_MODEL_VERSION_ID -> modelVersionsById.remove(record.getRemoveModelVersionId());
             case PUT_PROCESS_NODES -> processNodes = record.getPutProcessNodes();
             case PUT_MINIMUM_TERM -> {
                 minimumTerm = record.getPutMinimumTerm();
@@ -384,6 +392,10 @@ public final class Ledger {
         return processNodes.getNodesList();
     }
 
+    public Collection<ModelVersion> viewModelVersions() {
+        return Collections.unmodifiableCollection(modelVersionsById.values());
+    }
+
     public List<LateResult> listLateResults() {
         return List.copyOf(lateResultsByExecutionId.values());
     }
@@ -503,6 +515,9 @@ public final class Ledger {
         if (committeeState.hasCurrent()) {
             untimed.accept(LedgerRecord.newBuilder().setPutCommitteeState(committeeState));
         }
+        modelVersionsById
+                .values()
+                .forEach(row -> untimed.accept(LedgerRecord.newBuilder().setPutModelVersion(row)));
         if (processNodes.getNodesCount() > 0) {
             untimed.accept(LedgerRecord.newBuilder().setPutProcessNodes(processNodes));
         }

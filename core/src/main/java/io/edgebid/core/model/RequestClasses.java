@@ -19,7 +19,10 @@ public final class RequestClasses {
         if (request.hasShedTaskCount() || IdempotencyKeys.isDerived(request.getIdempotencyKey())) {
             return RequestClass.REQUEST_CLASS_SHED;
         }
-        if (request.getDrain().hasDraining() || request.hasRemoveSiteId()) {
+        if (request.getDrain().hasDraining()
+                || request.hasRemoveSiteId()
+                || request.hasPutModelVersion()
+                || request.hasDeleteModel()) {
             return RequestClass.REQUEST_CLASS_MAINTENANCE;
         }
         return request.hasOffloadTaskId() || request.hasRecallTaskId()
@@ -33,7 +36,7 @@ public final class RequestClasses {
             case REQUEST_CLASS_SUBMISSION -> "submissions";
             case REQUEST_CLASS_MOVE -> "offloads and recalls";
             case REQUEST_CLASS_SHED -> "sheds";
-            case REQUEST_CLASS_MAINTENANCE -> "drains and site removals";
+            case REQUEST_CLASS_MAINTENANCE -> "drains, site removals and changes of models";
             case REQUEST_CLASS_CONTROL, UNRECOGNIZED -> "cancels";
         };
     }

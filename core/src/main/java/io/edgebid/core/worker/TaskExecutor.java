@@ -2,8 +2,11 @@ package io.edgebid.core.worker;
 
 import com.google.protobuf.ByteString;
 import io.edgebid.core.proto.Assignment;
+import io.edgebid.core.proto.CatalogStatus;
 import io.edgebid.core.proto.ExecutionPhase;
+import io.edgebid.core.proto.ModelCatalog;
 import io.edgebid.core.proto.ModelDeviceNeeds;
+import io.edgebid.core.proto.ModelFetch;
 import io.edgebid.core.proto.ModelServerLimits;
 import java.util.List;
 import java.util.function.LongConsumer;
@@ -51,6 +54,18 @@ public interface TaskExecutor {
     }
     /** Lists the models that need device memory or a type of device. */
     default List<ModelDeviceNeeds> listDeviceNeeds() {
+        return List.of();
+    }
+
+    /** Returns null unless it takes models from the API. */
+    default @Nullable CatalogStatus getCatalogStatus() {
+        return null;
+    }
+
+    /** Replaces those. It lists each once it can run it. */
+    default void replaceCatalog(ModelCatalog catalog) {}
+
+    default List<ModelFetch> listModelFetches() {
         return List.of();
     }
 

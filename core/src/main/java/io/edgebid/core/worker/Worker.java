@@ -6,6 +6,7 @@ import io.edgebid.core.model.Machine;
 import io.edgebid.core.model.Timing;
 import io.edgebid.core.proto.Assignment;
 import io.edgebid.core.proto.BlobReference;
+import io.edgebid.core.proto.CatalogStatus;
 import io.edgebid.core.proto.ExecutionStatus;
 import io.edgebid.core.proto.WorkerCommand;
 import io.edgebid.core.proto.WorkerReport;
@@ -205,6 +206,9 @@ public final class Worker {
         term = command.getTerm();
         sequenceNumber = command.getSequenceNumber();
         leases.applyGrant(command);
+        if (command.hasCatalog()) {
+            executor.replaceCatalog(command.getCatalog());
+        }
         if (command.getWorkerLeaseNanos() > 0) {
             digestMatched = command.getDigestMatched();
         }
@@ -305,8 +309,12 @@ public final class Worker {
     }
 
     private WorkerReport.Builder createReport(long nowNanos) {
-        return WorkerReport.newBuilder()
-                .setIncarnation(incarnation)
+        WorkerReport.Builder report = WorkerReport.newBuilder().addAllModelFetches(executor.listModelFetches());
+        CatalogStatus catalogStatus = executor.getCatalogStatus();
+        if (catalogStatus != null) {
+            report.setCatalogStatus(catalogStatus);
+        }
+        return report.setIncarnation(incarnation)
                 .setSentNanos(nowNanos)
                 .setFormatVersion(Ledger.FORMAT_VERSION)
                 .setEvacuating(evacuation != null)

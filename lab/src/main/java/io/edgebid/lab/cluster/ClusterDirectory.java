@@ -44,6 +44,8 @@ public record ClusterDirectory(Path root) {
                 getClientTokenFile(Role.OPERATOR),
                 getClientTokenFile(Role.READ_ONLY),
                 getReadOnlyClientFile(),
+                getClientTokenFile(Role.ADMIN),
+                getAdminClientFile(),
                 getAuthorityFile(),
                 getDirectoryFile(),
                 getJvmOptionsFile(),
@@ -96,8 +98,13 @@ public record ClusterDirectory(Path root) {
         return root.resolve("read-only-client.json");
     }
 
+    public Path getAdminClientFile() {
+        return root.resolve("admin-client.json");
+    }
+
     public Path getClientTokenFile(Role role) {
-        return root.resolve(role == Role.OPERATOR ? "api-token" : "read-only-token");
+        return root.resolve(
+                role == Role.OPERATOR ? "api-token" : role == Role.ADMIN ? "admin-token" : "read-only-token");
     }
 
     public Path getTokenFile() {

@@ -12,6 +12,7 @@ import io.edgebid.lab.emulation.EmulationFiles;
 import io.edgebid.lab.scenario.City.CitySite;
 import io.edgebid.node.config.DirectoryFile;
 import io.edgebid.node.config.NodeConfig;
+import io.edgebid.node.config.ProcessExecutorConfig;
 import io.edgebid.node.config.SecretFiles;
 import io.edgebid.node.config.TokenFile;
 import io.edgebid.node.config.TokenFile.Entry;
@@ -20,6 +21,7 @@ import io.edgebid.node.tls.CertificateAuthority;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -53,8 +55,17 @@ final class ClusterGenerator {
         addresses.forEach((node, address) -> peerAddresses.put(node, address.formatPeerAddress()));
         Files.write(directory.getDirectoryFile(), Json.toBytes(DirectoryFile.of(spec.directory(), peerAddresses)));
 
-        TokenFile.of(List.of(Entry.of(Role.OPERATOR, token), Entry.of(Role.READ_ONLY, readOnlyToken)))
-                .write(directory.getTokenFile());
+        List<Entry> tokens =
+                new ArrayList<>(List.of(Entry.of(Role.OPERATOR, token), Entry.of(Role.READ_ONLY, readOnlyToken)));
+        ProcessExecutorConfig executor = spec.processExecutor();
+        if (executor != null && executor.trustedSources() != null) {
+            // Not derived, since an operator must not be able to compute it.
+            String adminToken = TokenFile.generateToken();
+            tokens.add(Entry.of(Role.ADMIN, adminToken));
+            SecretFiles.writeSecret(directory.getClientTokenFile(Role.ADMIN), adminToken);
+            JsonFiles.write(directory.getAdminClientFile(), createClientConfig(directory, Role.ADMIN));
+        }
+        TokenFile.of(tokens).write(directory.getTokenFile());
 
         EmulationFiles.create(directory.getEmulationDirectory(), spec.city().toLinks());
         EmulationFiles.writeHardware(

@@ -10,13 +10,13 @@ import io.edgebid.node.platform.FrameReceiver;
 import io.edgebid.node.validation.FrameFilter;
 import java.io.IOException;
 import java.security.SecureRandom;
-import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 
-/** Queries between two nodes, beside the protocol. A lost one ends by its timeout. Only {@link #sendCall} is for other threads. */
+/** Queries between two nodes, beside the protocol. A lost one ends by its timeout. It receives on the event loop. */
 public final class NodeCalls implements FrameReceiver {
     private static final long TIMEOUT = Timing.fromMillis(1000);
     /** Beyond this many, a query gets no reply. */
@@ -27,7 +27,7 @@ public final class NodeCalls implements FrameReceiver {
     private final FrameSender sender;
     private final FrameReceiver protocol;
     private final FrameFilter filter;
-    private final Map<NodeCall.BodyCase, Handler> handlers = new EnumMap<>(NodeCall.BodyCase.class);
+    private final Map<NodeCall.BodyCase, Handler> handlers = new ConcurrentHashMap<>();
     private final Map<Long, OpenCall> callsById = new HashMap<>();
     private long nextCallId = new SecureRandom().nextLong();
     private int servedCount;

@@ -21,9 +21,9 @@ final class AdapterCommands {
 
     private AdapterCommands() {}
 
-    static List<String> wrapCommand(Adapter adapter, @Nullable HttpCalls calls, List<String> command) {
+    static List<String> createCommand(Adapter adapter, @Nullable HttpCalls calls) {
         Path javaHome = Path.of(System.getProperty("java.home"));
-        Stream<String> prefix = Stream.of(
+        return List.of(
                 javaHome.resolve("bin/java").toString(),
                 "-XX:+UseSerialGC",
                 "-XX:TieredStopAtLevel=1",
@@ -45,7 +45,6 @@ final class AdapterCommands {
                 // Encoded, since its placeholders are not the node's.
                 Base64.getUrlEncoder().encodeToString(calls == null ? new byte[1] : Json.toBytes(calls)),
                 "{port}");
-        return Stream.concat(prefix, command.stream()).toList();
     }
 
     private static Path findSettingsDirectory(Path javaHome) {

@@ -44,6 +44,10 @@ public record Placeholders(String host, int port, List<Integer> slots, List<Stri
         return new Placeholders(newHost, port, slots, devices, fencingToken);
     }
 
+    public List<String> listDeviceIds() {
+        return devices.isEmpty() ? slots.stream().map(String::valueOf).toList() : devices;
+    }
+
     /** An IPv6 address gets brackets where it is part of a URL or is followed by a port. */
     public String expandText(String template) {
         String text = host.contains(":") ? HOST_IN_ADDRESS.matcher(template).replaceAll("[$0]") : template;
@@ -62,7 +66,7 @@ public record Placeholders(String host, int port, List<Integer> slots, List<Stri
             case "host" -> host;
             case "port" -> Integer.toString(port);
             case "slots" -> joinValues(slots);
-            case "devices" -> joinValues(devices.isEmpty() ? slots : devices);
+            case "devices" -> joinValues(listDeviceIds());
             case "fencing_token" -> Long.toString(fencingToken);
             default -> {
                 if (match.start() > 0 && VARIABLE_PREFIXES.indexOf(text.charAt(match.start() - 1)) >= 0) {

@@ -1,5 +1,6 @@
 package io.edgebid.node.config;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.databind.annotation.JsonDeserialize;
@@ -12,8 +13,10 @@ import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,16 +27,20 @@ import org.jspecify.annotations.Nullable;
  * @param sharedPaths files and directories that tasks may read and write
  * @param host what {@code {host}} stands for; by default the host of the node's peer address
  * @param stopTimeoutMs the time between SIGTERM and SIGKILL
+ * @param trustedSources the prefixes of the images and URLs that a model from the API may name. Without them it gets no such model
+ * @param cdiDirectories where the specifications of the Container Device Interface are
  */
 public record ProcessExecutorConfig(
-        Map<String, Model> models,
+        @Nullable Map<String, Model> models,
         @Nullable String workingDirectory,
         @Nullable String privateDirectory,
         @Nullable List<String> sharedPaths,
         @Nullable String host,
         @Nullable Integer firstPort,
         @Nullable Integer lastPort,
-        @Nullable Integer stopTimeoutMs) {
+        @Nullable Integer stopTimeoutMs,
+        @Nullable List<String> trustedSources,
+        @Nullable List<String> cdiDirectories) {
     public static final String ANY_MODEL = "*";
     public static final String ENDPOINT_PATTERN = "[!-~]{1,256}";
     public static final int DEFAULT_FIRST_PORT = 7500;
@@ -43,13 +50,31 @@ public record ProcessExecutorConfig(
 
     private static final int DEFAULT_STOP_TIMEOUT_MS = 10_000;
     private static final int MAX_MODEL_COUNT = 256;
+    public static final int MAX_SOURCE_COUNT = 32;
     private static final int MAX_PORT = 65_535;
     private static final double MIN_SECONDS = 0.1;
     private static final double MAX_SECONDS = 86_400;
     private static final int MAX_STOP_TIMEOUT_MS = 300_000;
 
     public ProcessExecutorConfig {
-        ApiLimits.checkRange("the number of models", models.size(), 1, MAX_MODEL_COUNT);
+        models = requireNonNullElse(models, Map.of());
+        ApiLimits.checkRange("the number of models", models.size(), trustedSources == null ? 1 : 0, MAX_MODEL_COUNT);
+        if (trustedSources != null) {
+            ApiLimits.checkRange("the number of trusted_sources", trustedSources.size(), 1, MAX_SOURCE_COUNT);
+            trustedSources.forEach(source -> ApiLimits.checkName("trusted_sources", source));
+            if (!trustedSources.stream()
+                    .allMatch(
+                            source -> source.matches("(https?://)?[\\w\\[][\\w.:\\[\\]-]*(?<!:)(/[!-~&&[^*?@]]*)?"))) {
+                throw new IllegalArgumentException(
+                        "each of trusted_sources must be a registry or the start of a URL, with an optional path and no wildcard, got "
+                                + trustedSources);
+            }
+        }
+        if (models.containsKey(ANY_MODEL)
+                && (trustedSources != null || models.values().stream().anyMatch(Model::hasContent))) {
+            throw new IllegalArgumentException(
+                    "the model * cannot be used beside images, artifacts or trusted_sources, since it would run their tasks until they are fetched");
+        }
         models.keySet().forEach(name -> ApiLimits.checkName("a model name", name));
         if (models.containsKey(ANY_MODEL) && models.get(ANY_MODEL).server() != null) {
             throw new IllegalArgumentException("the model * cannot have a server, since a server loads one model");
@@ -70,13 +95,18 @@ public record ProcessExecutorConfig(
         }
     }
 
+    @Override
+    public Map<String, Model> models() {
+        return requireNonNull(models);
+    }
+
     public int getStopTimeoutMs() {
         return requireNonNullElse(stopTimeoutMs, DEFAULT_STOP_TIMEOUT_MS);
     }
 
     /** Returns whether {@code other} has every model of this configuration unchanged, and differs in nothing else. */
     public boolean isExtendedBy(ProcessExecutorConfig other) {
-        return other.models.entrySet().containsAll(models.entrySet())
+        return other.models().entrySet().containsAll(models().entrySet())
                 && other.equals(new ProcessExecutorConfig(
                         other.models,
                         workingDirectory,
@@ -85,7 +115,9 @@ public record ProcessExecutorConfig(
                         host,
                         firstPort,
                         lastPort,
-                        stopTimeoutMs));
+                        stopTimeoutMs,
+                        trustedSources,
+                        cdiDirectories));
     }
 
     /**
@@ -93,7 +125,7 @@ public record ProcessExecutorConfig(
      * still be opened and corrected.
      */
     public void checkPlaceholders() {
-        models.forEach((name, model) -> model.checkPlaceholders("process_executor.models." + name));
+        models().forEach((name, model) -> model.checkPlaceholders("process_executor.models." + name));
     }
 
     /** Returns this configuration with its paths, and a default {@code privateDirectory}, relative to {@code directory}. */
@@ -101,7 +133,7 @@ public record ProcessExecutorConfig(
         checkPlaceholders();
         UnaryOperator<String> resolve =
                 path -> directory.resolve(path).toAbsolutePath().toString();
-        Map<String, Model> resolvedModels = new LinkedHashMap<>(models);
+        Map<String, Model> resolvedModels = new LinkedHashMap<>(models());
         resolvedModels.replaceAll((_, model) -> model.resolveSecretDirectory(resolve));
         return new ProcessExecutorConfig(
                 resolvedModels,
@@ -111,7 +143,11 @@ public record ProcessExecutorConfig(
                 host,
                 firstPort,
                 lastPort,
-                stopTimeoutMs);
+                stopTimeoutMs,
+                trustedSources,
+                cdiDirectories == null
+                        ? null
+                        : cdiDirectories.stream().map(resolve).toList());
     }
 
     private static void checkEndpointText(String field, @Nullable String value) {
@@ -136,7 +172,7 @@ public record ProcessExecutorConfig(
      * @param deviceMemoryMib what each process needs on its devices, beside what its tasks declare
      */
     public record Model(
-            List<String> command,
+            @Nullable List<String> command,
             @Nullable Map<String, String> environment,
             @Nullable String endpoint,
             @Nullable Readiness readiness,
@@ -160,12 +196,27 @@ public record ProcessExecutorConfig(
             LoadMetric loadMetric,
 
             @Nullable Integer deviceMemoryMib,
-            @Nullable DeviceTypes deviceTypes) {
+            @Nullable DeviceTypes deviceTypes,
+            @Nullable String image,
+            @Nullable List<Artifact> artifacts) {
         private static final double DEFAULT_STARTUP_TIMEOUT_S = 600;
         private static final int MAX_DEVICE_MEMORY_MIB = 10_000_000;
+        private static final int MAX_ARTIFACT_COUNT = 64;
 
         public Model {
-            if (command.isEmpty() || command.stream().anyMatch(argument -> argument.contains("\0"))) {
+            command = requireNonNullElse(command, List.of());
+            environment = environment == null ? null : new TreeMap<>(environment);
+            if (image != null) {
+                var _ = ImageReference.parse(image);
+            }
+            if (artifacts != null) {
+                ApiLimits.checkRange("the number of artifacts", artifacts.size(), 0, MAX_ARTIFACT_COUNT);
+                if (artifacts.stream().map(Artifact::path).distinct().count() < artifacts.size()) {
+                    throw new IllegalArgumentException("artifacts has the same path twice");
+                }
+            }
+            if ((command.isEmpty() && image == null)
+                    || command.stream().anyMatch(argument -> argument.contains("\0"))) {
                 throw new IllegalArgumentException(
                         "command must list a program and its arguments, without NUL characters");
             }
@@ -192,9 +243,44 @@ public record ProcessExecutorConfig(
             }
         }
 
-        /** Returns the command that the node starts, with its placeholders. */
-        public List<String> createLaunchCommand() {
-            return adapter == null ? command : AdapterCommands.wrapCommand(adapter, httpCalls, command);
+        /** Empty for that of its image. */
+        @Override
+        public List<String> command() {
+            return requireNonNull(command);
+        }
+
+        /** Returns the words of the host that precede its command, with their placeholders. */
+        public List<String> createAdapterCommand() {
+            return adapter == null ? List.of() : AdapterCommands.createCommand(adapter, httpCalls);
+        }
+
+        public @Nullable ImageReference findImage() {
+            return image == null ? null : ImageReference.parse(image);
+        }
+
+        public List<Artifact> listArtifacts() {
+            return requireNonNullElse(artifacts, List.of());
+        }
+
+        /** Returns whether something must be fetched before it can run. */
+        public boolean hasContent() {
+            return image != null || !listArtifacts().isEmpty();
+        }
+
+        public List<String> listSources() {
+            return Stream.concat(
+                            Stream.ofNullable(findImage()).map(ImageReference::getSource),
+                            listArtifacts().stream().map(Artifact::getSource))
+                    .distinct()
+                    .toList();
+        }
+
+        /** Throws {@link IllegalArgumentException} unless the API may add it: it must name nothing of a host. */
+        public void checkPortable(String field) {
+            if (image == null || secretDirectory != null) {
+                throw new IllegalArgumentException(field + " must have an image, and no secret_directory");
+            }
+            checkPlaceholders(field);
         }
 
         public Map<String, String> getEnvironment() {
@@ -215,7 +301,7 @@ public record ProcessExecutorConfig(
         private void checkPlaceholders(String field) {
             BiConsumer<String, String> check =
                     server == null ? Placeholders::checkTemplate : Placeholders::checkServerTemplate;
-            command.forEach(argument -> check.accept(field + ".command", argument));
+            command().forEach(argument -> check.accept(field + ".command", argument));
             getEnvironment().forEach((name, value) -> check.accept(field + ".environment." + name, value));
             check.accept(field + ".probe.url", probe == null ? "" : probe.url());
             Placeholders.checkTemplate(field + ".endpoint", requireNonNullElse(endpoint, ""));
@@ -238,7 +324,9 @@ public record ProcessExecutorConfig(
                             httpCalls,
                             loadMetric,
                             deviceMemoryMib,
-                            deviceTypes);
+                            deviceTypes,
+                            image,
+                            artifacts);
         }
     }
 

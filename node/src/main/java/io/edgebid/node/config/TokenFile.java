@@ -25,7 +25,9 @@ public record TokenFile(int version, List<Entry> tokens) {
         READ_ONLY,
         /** May also put and cancel the tasks of a gateway. */
         GATEWAY,
-        OPERATOR
+        OPERATOR,
+        /** May also add models, and so run code on every machine that trusts their sources. */
+        ADMIN
     }
 
     /** One token, as the hexadecimal SHA-256 digest of its characters. */

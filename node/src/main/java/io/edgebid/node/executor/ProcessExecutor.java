@@ -3,7 +3,10 @@ package io.edgebid.node.executor;
 import static java.util.Objects.requireNonNullElse;
 
 import io.edgebid.core.proto.Assignment;
+import io.edgebid.core.proto.CatalogStatus;
+import io.edgebid.core.proto.ModelCatalog;
 import io.edgebid.core.proto.ModelDeviceNeeds;
+import io.edgebid.core.proto.ModelFetch;
 import io.edgebid.core.proto.ModelServerLimits;
 import io.edgebid.core.worker.LoadSample;
 import io.edgebid.core.worker.ModelStore;
@@ -24,6 +27,11 @@ import io.edgebid.node.executor.fencing.LeaseDeadline;
 import io.edgebid.node.executor.fencing.Watchdog;
 import io.edgebid.node.executor.health.HealthMonitor;
 import io.edgebid.node.executor.health.TcpPorts;
+import io.edgebid.node.executor.image.ContainerPlanner;
+import io.edgebid.node.executor.image.ContentStore;
+import io.edgebid.node.executor.image.ModelLibrary;
+import io.edgebid.node.executor.image.SiteFetcher;
+import io.edgebid.node.executor.image.SitePeers;
 import io.edgebid.node.executor.resource.Cgroups;
 import io.edgebid.node.executor.resource.FailedStart;
 import io.edgebid.node.executor.resource.LaunchQueue;
@@ -67,8 +75,13 @@ public final class ProcessExecutor implements TaskExecutor, AutoCloseable {
     private final PendingReleases releases = new PendingReleases();
     private final ProcessContext context;
     private final ModelServers servers;
+    private final ContentStore content;
+    private final ModelLibrary library;
+    /** Also has those that the API has removed, since a task may still wait for its server. */
     private final Map<String, Model> models = new LinkedHashMap<>();
+
     private List<String> modelNames = List.of();
+    private ModelLibrary.Snapshot snapshot = new ModelLibrary.Snapshot(Map.of(), List.of(), null);
     private List<ModelServerLimits> serverLimits = List.of();
     private List<ModelDeviceNeeds> deviceNeeds = List.of();
 
@@ -76,21 +89,24 @@ public final class ProcessExecutor implements TaskExecutor, AutoCloseable {
      * Checks that this host can run the commands, and starts the watchdog.
      *
      * @param configDirectory what the relative paths in {@code config} are relative to
+     * @param contentDirectory where it keeps images and artifacts, inside one of {@code privatePaths}
      * @param privatePaths files and directories that no task may read
      */
     public ProcessExecutor(
             ProcessExecutorConfig config,
             Path configDirectory,
+            Path contentDirectory,
             List<Path> privatePaths,
             String defaultHost,
             EventLoop loop)
             throws IOException {
-        this(config, configDirectory, privatePaths, defaultHost, loop, new HealthMonitor());
+        this(config, configDirectory, contentDirectory, privatePaths, defaultHost, loop, new HealthMonitor());
     }
 
     ProcessExecutor(
             ProcessExecutorConfig config,
             Path configDirectory,
+            Path contentDirectory,
             List<Path> privatePaths,
             String defaultHost,
             EventLoop loop,
@@ -105,7 +121,11 @@ public final class ProcessExecutor implements TaskExecutor, AutoCloseable {
         Cgroups cgroups = Cgroups.open(Path.of("/"));
         this.fileSystem = new TaskFileSystem(config, configDirectory, privatePaths);
         TaskHost host = new TaskHost(requireNonNullElse(config.host(), defaultHost));
-        setModels(config);
+        this.content = new ContentStore(contentDirectory);
+        this.library = new ModelLibrary(
+                content,
+                requireNonNullElse(config.trustedSources(), List.of()),
+                () -> loop.execute(this::updateModels));
         this.resources = new ProcessResources(
                 requireNonNullElse(config.firstPort(), ProcessExecutorConfig.DEFAULT_FIRST_PORT),
                 requireNonNullElse(config.lastPort(), ProcessExecutorConfig.DEFAULT_LAST_PORT));
@@ -115,7 +135,7 @@ public final class ProcessExecutor implements TaskExecutor, AutoCloseable {
                 monitor,
                 host,
                 fileSystem,
-                new SandboxDriver(fileSystem),
+                new SandboxDriver(createPlanner(config)),
                 new LaunchQueue(Runtime.getRuntime().availableProcessors(), loop::execute, loop::nanoTime),
                 new ControlSelector(),
                 new TaskLogs(),
@@ -125,6 +145,8 @@ public final class ProcessExecutor implements TaskExecutor, AutoCloseable {
         this.servers = new ModelServers(context, models::get, resources, releases);
         HostRequirements requirements = new HostRequirements(Path.of("/"));
         try {
+            library.loadModels(config.models());
+            updateModels();
             watchdog.start();
             checkSandbox();
             context.selector().start();
@@ -158,7 +180,33 @@ public final class ProcessExecutor implements TaskExecutor, AutoCloseable {
     public void addModels(ProcessExecutorConfig config) throws IOException {
         config.checkPlaceholders();
         fileSystem.addModels(config);
-        context.executeUnlessClosed(() -> setModels(config));
+        library.addModels(config.models());
+        context.executeUnlessClosed(this::updateModels);
+    }
+
+    /** Begins to fetch the images and artifacts that it lacks. */
+    public void startFetching(SitePeers peers) {
+        library.startFetching(peers);
+    }
+
+    public SiteFetcher getFetcher() {
+        return content.getFetcher();
+    }
+
+    @Override
+    public @Nullable CatalogStatus getCatalogStatus() {
+        return snapshot.catalogStatus();
+    }
+
+    @Override
+    public void replaceCatalog(ModelCatalog catalog) {
+        library.replaceCatalog(catalog);
+        updateModels();
+    }
+
+    @Override
+    public List<ModelFetch> listModelFetches() {
+        return snapshot.fetches();
     }
 
     @Override
@@ -261,6 +309,7 @@ public final class ProcessExecutor implements TaskExecutor, AutoCloseable {
     /** Kills every task process, as the exit of this process does. */
     @Override
     public void close() {
+        library.close();
         monitor.close();
         watchdog.close();
         context.selector().close();
@@ -286,12 +335,33 @@ public final class ProcessExecutor implements TaskExecutor, AutoCloseable {
         }
     }
 
-    private void setModels(ProcessExecutorConfig config) {
-        models.putAll(config.models());
-        modelNames = models.containsKey(ProcessExecutorConfig.ANY_MODEL) ? List.of() : List.copyOf(models.keySet());
+    private SandboxDriver.Planner createPlanner(ProcessExecutorConfig config) {
+        SandboxDriver.Planner commands = SandboxDriver.createHostPlanner(fileSystem);
+        ContainerPlanner containers = new ContainerPlanner(
+                content,
+                requireNonNullElse(config.cdiDirectories(), List.of("/etc/cdi", "/var/run/cdi")).stream()
+                        .map(fileSystem::resolvePath)
+                        .toList());
+        return (creatorPid, task) -> (task.image() == null
+                        ? commands.planSandbox(creatorPid, task)
+                        : containers.planSandbox(task.image(), task))
+                .withFiles(content.mapArtifacts(task.artifacts()));
+    }
+
+    private void updateModels() {
+        snapshot = library.takeSnapshot();
+        Map<String, Model> runnable = snapshot.runnableModels();
+        models.putAll(runnable);
+        // An empty list would mean every model. No task's model has an empty name.
+        List<String> names = runnable.isEmpty() ? List.of("") : List.copyOf(runnable.keySet());
+        modelNames = runnable.containsKey(ProcessExecutorConfig.ANY_MODEL) ? List.of() : names;
+        servers.listEntries().stream()
+                .map(ModelStore.Entry::key)
+                .filter(key -> !runnable.containsKey(key.model()))
+                .forEach(key -> servers.unloadModel(key, context.loop().nanoTime()));
         List<ModelServerLimits> limits = new ArrayList<>();
         List<ModelDeviceNeeds> needs = new ArrayList<>();
-        models.forEach((name, model) -> {
+        runnable.forEach((name, model) -> {
             if (requireNonNullElse(model.deviceMemoryMib(), 0) > 0 || model.deviceTypes() != null) {
                 needs.add(ModelDeviceNeeds.newBuilder()
                         .setModel(name)

@@ -51,6 +51,7 @@ final class ApiRoutes {
         addDrainRoutes();
         addHealthRoutes();
         EventRoutes.addRoutes(router, service, readTimeout);
+        ModelRoutes.addRoutes(router);
         OpenApiRoute.addRoute(router);
         return router;
     }

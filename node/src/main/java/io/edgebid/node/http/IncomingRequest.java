@@ -68,17 +68,20 @@ final class IncomingRequest {
                     responder.withHeader(HttpHeaderNames.ALLOW, methods).sendProblem(problem);
         } else if (!isPermitted(role, route.requiredRole(), encodedId)) {
             reject(ProblemType.FORBIDDEN.createProblem(
-                    role == Role.GATEWAY
-                            ? "a gateway's token can only read, and put or cancel tasks whose id starts with "
-                                    + TaskIds.GATEWAY_PREFIX
-                            : "the token is read-only, and this request needs an operator token"));
+                    route.requiredRole() == Role.ADMIN
+                            ? "this request needs an admin token"
+                            : role == Role.GATEWAY
+                                    ? "a gateway's token can only read, and put or cancel tasks whose id starts with "
+                                            + TaskIds.GATEWAY_PREFIX
+                                    : "the token is read-only, and this request needs an operator token"));
         } else {
             checkBodySize(contentLength);
         }
     }
 
     private static boolean isPermitted(@Nullable Role role, @Nullable Role requiredRole, String encodedId) {
-        return role == Role.OPERATOR
+        return role == Role.ADMIN
+                || (role == Role.OPERATOR && requiredRole != Role.ADMIN)
                 || requiredRole == null
                 || requiredRole == Role.READ_ONLY
                 || (role == Role.GATEWAY

@@ -38,6 +38,7 @@ final class LeaderReplies {
             case SITE -> SiteConversions.toSiteStatus(reply.getSite());
             case DIFFS -> ApiConversions.toDiffAnswer(reply.getDiffs());
             case PROMOTED_COUNT -> new PromoteAnswer(reply.getPromotedCount());
+            case MODEL_VERSIONS -> ModelRoutes.toListing(reply.getModelVersions());
             case GUESTS -> SiteConversions.toGuestListing(reply.getGuests());
             case HOLDS -> SiteConversions.toHoldListing(reply.getHolds());
             case MACHINES -> SiteConversions.toMachineListing(reply.getMachines());

@@ -1,7 +1,5 @@
 package io.edgebid.node.http;
 
-import io.edgebid.core.proto.PeerList;
-
 import io.edgebid.api.TaskLog;
 import io.edgebid.core.ledger.EventTable;
 import io.edgebid.core.model.Directory;
@@ -14,6 +12,7 @@ import io.edgebid.core.proto.EventDetails;
 import io.edgebid.core.proto.EventPage;
 import io.edgebid.core.proto.LogLine;
 import io.edgebid.core.proto.NodeCall;
+import io.edgebid.core.proto.PeerList;
 import io.edgebid.core.proto.TaskView;
 import io.edgebid.node.call.NodeCalls;
 import io.edgebid.node.config.TokenFile.Role;
@@ -31,7 +30,6 @@ import java.util.Locale;
 import java.util.SequencedSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.function.Consumer;
 import java.util.function.Supplier;
 
 /** Collects a task's output from the nodes that its history names. The output passes through no leader and no ledger. */
@@ -45,18 +43,27 @@ public record LogRoutes(NodeService service, NodeCalls calls, Supplier<Directory
                 router.addRoute(HttpMethod.GET, path + "/logs", new Route(Role.OPERATOR, 0, (request, responder) -> {
                     String taskId = idParser.apply(request);
                     request.rejectUnparsedInput();
-                    CompletableFuture<ClientReply> history = queryLeader(ClientRequest.newBuilder().setGetHistoryTaskId(taskId));
-            CompletableFuture<ClientReply> status = queryLeader(ClientRequest.newBuilder().setGetTaskId(taskId));
-            CompletableFuture<ClientReply> peers = queryLeader(ClientRequest.newBuilder().setListPeers(true));
-            var _ = CompletableFuture.allOf(history, status, peers).thenRun(() -> {
-                ClientReply failed = history.join().hasError() ? history.join() : peers.join();
-                if (failed.hasError()) {
-                    responder.sendProblem(ApiConversions.toProblem(failed.getError()));
-                } else {
-                    sendLog(taskId, listNodes(history.join().getEvents(), status.join().getTask()), peers.join().getPeers(), responder);
-                }
-            });
-        })));
+                    CompletableFuture<ClientReply> history =
+                            queryLeader(ClientRequest.newBuilder().setGetHistoryTaskId(taskId));
+                    CompletableFuture<ClientReply> status =
+                            queryLeader(ClientRequest.newBuilder().setGetTaskId(taskId));
+                    CompletableFuture<ClientReply> peers =
+                            queryLeader(ClientRequest.newBuilder().setListPeers(true));
+                    var _ = CompletableFuture.allOf(history, status, peers).thenRun(() -> {
+                        ClientReply failed = history.join().hasError() ? history.join() : peers.join();
+                        if (failed.hasError()) {
+                            responder.sendProblem(ApiConversions.toProblem(failed.getError()));
+                        } else {
+                            sendLog(
+                                    taskId,
+                                    listNodes(
+                                            history.join().getEvents(),
+                                            status.join().getTask()),
+                                    peers.join().getPeers(),
+                                    responder);
+                        }
+                    });
+                })));
     }
 
     private CompletableFuture<ClientReply> queryLeader(ClientRequest.Builder request) {
@@ -86,8 +93,10 @@ public record LogRoutes(NodeService service, NodeCalls calls, Supplier<Directory
 
     private void sendLog(String taskId, List<NodeId> nodes, PeerList peers, Responder responder) {
         List<CompletableFuture<NodeCall>> replies = nodes.stream()
-                .map(node -> peers.getPeersList().stream().anyMatch(peer -> peer.getSite().equals(node.site()) && peer.getLacksNodeCalls())
- ? CompletableFuture.completedFuture(NodeCall.getDefaultInstance()) : calls.sendCall(node, NodeCall.newBuilder().setLogTaskId(taskId)))
+                .map(node -> peers.getPeersList().stream()
+                                .anyMatch(peer -> peer.getSite().equals(node.site()) && peer.getLacksNodeCalls())
+                        ? CompletableFuture.completedFuture(NodeCall.getDefaultInstance())
+                        : calls.sendCall(node, NodeCall.newBuilder().setLogTaskId(taskId)))
                 .toList();
         var _ = CompletableFuture.allOf(replies.toArray(CompletableFuture<?>[]::new))
                 .thenRunAsync(

@@ -42,7 +42,11 @@ public final class Router {
 
     /** Adds a route that any token may call if {@code method} is GET. Of the others, a gateway needs only a task's own. */
     public void addRoute(HttpMethod method, String template, BiConsumer<ApiRequest, Responder> handler) {
-        Role writerRole = template.equals("/v1/tasks/{id}") ? Role.GATEWAY : Role.OPERATOR;
+        Role writerRole = switch (template) {
+            case "/v1/tasks/{id}" -> Role.GATEWAY;
+            case "/v1/models/{name}" -> Role.ADMIN;
+            default -> Role.OPERATOR;
+        };
         Role role = method.equals(HttpMethod.GET) ? Role.READ_ONLY : writerRole;
         addRoute(method, template, new Route(role, MAX_BODY_BYTES, handler));
     }

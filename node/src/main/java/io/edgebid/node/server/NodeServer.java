@@ -196,6 +196,11 @@ public final class NodeServer {
         Channel peerListener = transport.bindListener(config.peerListenAddress(), calls);
         apiListener = apiLoop.bindListener(config.apiListenAddress(), this::acceptApiConnection);
         reloader.start();
+        if (processes != null) {
+            processes.startFetching(
+                    new ContentCalls(id, calls, () -> loaded.config().settings().directory())
+                            .serveContent(processes.getFetcher()));
+        }
         if (config.declared().processExecutor() == null) {
             LOG.info("{} has no process_executor, so tasks are only simulated", config.file());
         }
@@ -313,6 +318,12 @@ public final class NodeServer {
                         config.declared().dataDirectory())
                 .map(config::resolvePath)
                 .toList();
-        return new ProcessExecutor(declared, config.resolvePath(""), privatePaths, host, loop);
+        return new ProcessExecutor(
+                declared,
+                config.resolvePath(""),
+                config.resolvePath(config.declared().dataDirectory()).resolve("content"),
+                privatePaths,
+                host,
+                loop);
     }
 }

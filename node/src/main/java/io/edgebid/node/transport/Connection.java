@@ -146,7 +146,7 @@ final class Connection extends ChannelInboundHandlerAdapter implements TlsStream
     private void handleFrame(PeerLink sender, FrameCodec.ReceivedFrame received) {
         if (sender.isInSite()
                 || received.frame().hasEnvelope()
-|| received.frame().hasNodeCall()
+                || received.frame().hasNodeCall()
                 || received.frame().hasBlobTransfer()) {
             transport.onFrameReceived(sender.getId(), received, arrivalClock.getArrivalNanos());
         } else {

@@ -13,9 +13,11 @@ import io.edgebid.core.model.Cutovers;
 import io.edgebid.core.model.Device;
 import io.edgebid.core.model.Directory;
 import io.edgebid.core.model.FencingToken;
+import io.edgebid.core.model.ModelVersions;
 import io.edgebid.core.model.Models;
 import io.edgebid.core.model.Site;
 import io.edgebid.core.model.Timing;
+import io.edgebid.core.proto.ContentState;
 import io.edgebid.core.proto.DeclineReason;
 import io.edgebid.core.proto.ErrorCode;
 import io.edgebid.core.proto.EventDetails;
@@ -133,6 +135,9 @@ final class FrameRules {
             entry("_error", PROSE),
             entry(".detail", PROSE),
             entry(".rejection", PROSE),
+            entry(".definition", new TextLimit(ModelVersions.MAX_DEFINITION_BYTES, false)),
+            entry("sources", DEFAULT_TEXT_LIMIT),
+            entry("ContentChunk.data", new TextLimit(1 << 20, false)),
             entry("LogLine.text", new TextLimit(4096, true)),
             entry(".parameters", new TextLimit(ApiLimits.MAX_PARAMETERS_BYTES, false)),
             // A shed derives longer keys from its client's.
@@ -198,6 +203,10 @@ final class FrameRules {
             entry(".forget_execution_ids", FRAME_BOUNDED),
             entry(".holds", FRAME_BOUNDED),
             entry(".lines", FRAME_BOUNDED),
+            entry("sources", 128),
+            entry(".model_fetches", 1024),
+            entry("ModelCatalog.versions", FRAME_BOUNDED),
+            entry("ModelVersionList.versions", FRAME_BOUNDED),
             entry(".messages", FRAME_BOUNDED),
             entry(".model_hashes", FRAME_BOUNDED),
             entry(".offers", FRAME_BOUNDED),
@@ -222,6 +231,7 @@ final class FrameRules {
             RefusalReason.REFUSAL_REASON_UNSPECIFIED,
             MoveCause.MOVE_CAUSE_UNSPECIFIED,
             StopReason.STOP_REASON_SUSPENDED,
+            ContentState.CONTENT_STATE_ABSENT,
             ErrorCode.ERROR_CODE_UNAVAILABLE,
             EventGap.EVENT_GAP_UNKNOWN_CURSOR);
 

@@ -148,7 +148,7 @@ class KillDuringLaunchTest {
                 new HealthMonitor(),
                 new TaskHost("127.0.0.1"),
                 fileSystem,
-                new SandboxDriver(fileSystem),
+                new SandboxDriver(SandboxDriver.createHostPlanner(fileSystem)),
                 new LaunchQueue(1, loop::execute, loop::nanoTime),
                 new ControlSelector(),
                 new TaskLogs(),

@@ -268,8 +268,9 @@ class ProcessExecutorTest {
                 Model.class,
                 "model");
         executor = new ProcessExecutor(
-                new ProcessExecutorConfig(Map.of("model", model), ".", null, null, null, null, null, null),
+                new ProcessExecutorConfig(Map.of("model", model), ".", null, null, null, null, null, null, null, null),
                 directory,
+                directory.resolve("private/content"),
                 List.of(directory.resolve("private/key")),
                 "::1",
                 loop);

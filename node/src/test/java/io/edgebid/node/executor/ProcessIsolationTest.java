@@ -289,7 +289,7 @@ class ProcessIsolationTest {
         try (Watchdog watchdog = new Watchdog(System::nanoTime);
                 TaskFileSystem fileSystem = new TaskFileSystem(config, directory, List.of(directory.resolve("node")))) {
             watchdog.start();
-            TaskHandle task = new SandboxDriver(fileSystem)
+            TaskHandle task = new SandboxDriver(SandboxDriver.createHostPlanner(fileSystem))
                     .startTask(
                             watchdog.armTimer(),
                             new TaskDriver.TaskConfig(

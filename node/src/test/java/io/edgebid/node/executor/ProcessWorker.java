@@ -11,6 +11,7 @@ import io.edgebid.core.proto.ExecutionPhase;
 import io.edgebid.core.proto.ExecutionStatus;
 import io.edgebid.core.proto.LeaseId;
 import io.edgebid.core.proto.ModelStatus;
+import io.edgebid.core.proto.NodeCall;
 import io.edgebid.core.proto.ServerLoad;
 import io.edgebid.core.proto.SiteLeaseDuration;
 import io.edgebid.core.proto.StopExecution;
@@ -23,6 +24,7 @@ import io.edgebid.core.worker.ModelStore;
 import io.edgebid.core.worker.Worker;
 import io.edgebid.node.config.ProcessExecutorConfig;
 import io.edgebid.node.executor.health.HealthMonitor;
+import io.edgebid.node.executor.image.SitePeers;
 import io.edgebid.node.transport.NettyEventLoop;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -57,7 +59,14 @@ final class ProcessWorker implements AutoCloseable {
 
     ProcessWorker(Path directory, Map<String, ?> config, HealthMonitor monitor) throws IOException {
         Path nodeDirectory = Files.createDirectories(directory.resolve("node"));
-        executor = new ProcessExecutor(parseConfig(config), directory, List.of(nodeDirectory), HOST, loop, monitor);
+        executor = new ProcessExecutor(
+                parseConfig(config),
+                directory,
+                nodeDirectory.resolve("content"),
+                List.of(nodeDirectory),
+                HOST,
+                loop,
+                monitor);
         ExecutionListener listener = new ExecutionListener() {
             @Override
             public void onModelChanged(ModelStore.Entry entry, long nowNanos) {
@@ -66,6 +75,7 @@ final class ProcessWorker implements AutoCloseable {
         };
         worker = new Worker(1, executor, new UnusedBlobStore(), (_, onSaved) -> onSaved.run(), listener, reports::add);
         loop.execute(this::stepWorker);
+        executor.startFetching(new NoPeers());
     }
 
     static List<String> createShellCommand(String script) {
@@ -175,6 +185,23 @@ final class ProcessWorker implements AutoCloseable {
                         .setWorkerLeaseNanos(Timing.fromMillis(600_000))
                         .build(),
                 loop.nanoTime()));
+    }
+
+    private record NoPeers() implements SitePeers {
+        @Override
+        public int getOwnIndex() {
+            return 0;
+        }
+
+        @Override
+        public List<Integer> listPeers() {
+            return List.of();
+        }
+
+        @Override
+        public CompletableFuture<NodeCall> sendCall(int node, NodeCall.Builder query) {
+            throw new AssertionError("the node has no peer");
+        }
     }
 
     /** No command accepts blobs. */

@@ -271,7 +271,13 @@ public final class CommandProcess {
         }
         environment.put(ControlSocket.VARIABLE, ControlSocket.PATH.toString());
         return new TaskDriver.TaskConfig(
-                model.createLaunchCommand().stream().map(values::expandText).toList(), environment, limits);
+                model.command().stream().map(values::expandText).toList(),
+                environment,
+                limits,
+                model.createAdapterCommand().stream().map(values::expandText).toList(),
+                model.findImage(),
+                model.listArtifacts(),
+                values.listDeviceIds());
     }
 
     private GracefulStop.@Nullable Result runUntilStopped(

@@ -16,27 +16,39 @@ import java.io.OutputStream;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Runs a command of the host in a sandbox that has only the files which its model names. */
+/** Runs a command of the host, or of an image, in a sandbox that has only the files which its model names. */
 public final class SandboxDriver implements TaskDriver {
     private static final int EXIT_POLL_INTERVAL_MS = 50;
 
-    private final TaskFileSystem fileSystem;
+    private final Planner planner;
     private @Nullable SandboxClient client;
     private long clientCreatorPid;
 
-    public SandboxDriver(TaskFileSystem fileSystem) {
-        this.fileSystem = fileSystem;
+    /** Decides what a sandbox has. It may block. */
+    public interface Planner {
+        SandboxSpec planSandbox(long creatorPid, TaskConfig config) throws IOException, InterruptedException;
+    }
+
+    public SandboxDriver(Planner planner) {
+        this.planner = planner;
+    }
+
+    /** Returns the planner for a command of the host. */
+    public static Planner createHostPlanner(TaskFileSystem fileSystem) {
+        return (creatorPid, config) -> fileSystem.planSandbox(
+                creatorPid,
+                Stream.concat(config.adapterCommand().stream(), config.command().stream())
+                        .toList(),
+                config.environment(),
+                config.limits().getEnforcedMemoryMib());
     }
 
     @Override
     public TaskHandle startTask(long creatorPid, TaskConfig config) throws IOException, InterruptedException {
-        SandboxSpec spec = fileSystem.planSandbox(
-                creatorPid,
-                config.command(),
-                config.environment(),
-                config.limits().getEnforcedMemoryMib());
+        SandboxSpec spec = planner.planSandbox(creatorPid, config);
         Sandbox sandbox = connectClient(creatorPid).startSandbox(spec);
         List<Closeable> streams = new ArrayList<>();
         boolean attached = false;

@@ -65,17 +65,22 @@ public final class Namespaces {
      * no adjustment. They need the variables of {@link #listAliases}.
      */
     public static List<String> wrapCommand(List<String> command, Map<String, String> environment) throws IOException {
+        return wrapCommand(command, environment, List.of(findProgram("sh")), List.of(findProgram("env")));
+    }
+
+    /** The same, with the words that run sh and env in the sandbox. */
+    public static List<String> wrapCommand(
+            List<String> command, Map<String, String> environment, List<String> sh, List<String> env)
+            throws IOException {
         StringBuilder assignments = new StringBuilder("-i");
         environment.keySet().forEach(name -> assignments.append(" %1$s=${EDGEBID_%1$s}".formatted(name)));
         String script = "read -r _ || exit; echo 1000 >/proc/self/oom_score_adj; "
                 + (TaskUser.isSeparate() ? "" : LOWER_SESSION_SCRIPT) + "exec \"$@\"";
-        return joinWords(
-                List.of(findProgram("sh"), "-c", script, "edgebid", findProgram("env"), "-S", assignments.toString()),
-                command);
+        return joinWords(sh, List.of("-c", script, "edgebid"), env, List.of("-S", assignments.toString()), command);
     }
 
     /** Under other names, variables such as LD_PRELOAD do not act on the wrappers. Arguments would show in ps. */
-    static List<String> listAliases(Map<String, String> environment) {
+    public static List<String> listAliases(Map<String, String> environment) {
         return environment.entrySet().stream()
                 .map(variable -> "EDGEBID_" + variable.getKey() + "=" + variable.getValue())
                 .toList();
@@ -87,6 +92,20 @@ public final class Namespaces {
         if (TaskUser.isSeparate() && Files.exists(file)) {
             Files.writeString(file, Integer.toString(TASK_NICENESS));
         }
+    }
+
+    /** Returns words that run a program of the host at the tasks' niceness, and kill it when the calling thread ends. */
+    public static List<String> wrapHelper(List<String> command) throws IOException {
+        return joinWords(
+                List.of(
+                        findProgram("setpriv"),
+                        "--pdeathsig",
+                        "KILL",
+                        findProgram("nice"),
+                        "-n",
+                        Integer.toString(TASK_NICENESS),
+                        findProgram(command.getFirst())),
+                command.subList(1, command.size()));
     }
 
     /** Returns a builder for a process that gets neither the node's environment nor the signals from its terminal. */
@@ -126,7 +145,7 @@ public final class Namespaces {
         return builder;
     }
 
-    static String findProgram(String name) throws IOException {
+    public static String findProgram(String name) throws IOException {
         String searchPath = SYSTEM_PATH + ":" + System.getenv().getOrDefault("PATH", "");
         return Stream.of(searchPath.split(":", -1))
                 .map(directory -> Path.of(directory, name))

@@ -1,7 +1,9 @@
 package io.edgebid.node.executor.sandbox;
 
 import static io.edgebid.node.executor.linux.SystemCalls.callFunction;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.edgebid.node.executor.linux.Spawner;
 import io.edgebid.node.executor.linux.SystemCalls;
 import io.edgebid.node.executor.linux.SystemCalls.ErrnoException;
 import io.edgebid.node.executor.sandbox.SandboxSpec.Kind;
@@ -35,6 +37,8 @@ final class RootBuilder implements AutoCloseable {
     private static final long MNT_DETACH = 2;
     private static final int DIRECTORY_MODE = Integer.parseInt("755", 8);
     private static final int PRIVATE_MODE = Integer.parseInt("1777", 8);
+    private static final int OPEN_MODE = Integer.parseInt("777", 8);
+    private static final int O_WRONLY = 1;
     private static final int FILE_MODE = Integer.parseInt("100444", 8);
 
     private final SandboxSpec spec;
@@ -54,8 +58,10 @@ final class RootBuilder implements AutoCloseable {
             switch (mount.kind()) {
                 case READ_ONLY ->
                     copyTreeIfPresent(
-                            mount.path(), SystemCalls.READ_ONLY | SystemCalls.NO_SUID | SystemCalls.NO_DEVICES);
-                case WRITABLE, PROC -> copyTree(mount.path(), mount.path(), SystemCalls.NO_SUID);
+                            mount.getHostPath(),
+                            mount.path(),
+                            SystemCalls.READ_ONLY | SystemCalls.NO_SUID | SystemCalls.NO_DEVICES);
+                case WRITABLE, PROC -> copyTree(mount.getHostPath(), mount.path(), SystemCalls.NO_SUID);
                 case PRIVATE, SKELETON, LINK -> {}
             }
         }
@@ -63,17 +69,18 @@ final class RootBuilder implements AutoCloseable {
                 spec.groupIds().isEmpty() && Files.isWritable(Path.of("/proc/sys/kernel/core_pattern"));
         List<String> controls = coversControls ? SYSTEM_CONTROLS : List.of();
         for (String path : controls) {
-            copyTreeIfPresent(path, SystemCalls.READ_ONLY | SystemCalls.NO_SUID);
+            copyTreeIfPresent(path, path, SystemCalls.READ_ONLY | SystemCalls.NO_SUID);
         }
-        createPrivateDirectories();
-        mountTmpfs(STAGING_DIRECTORY, "mode=755");
-        callFunction("chdir", STAGING_DIRECTORY);
-        callFunction("pivot_root", ".", ".");
-        callFunction("umount2", ".", MNT_DETACH);
-        callFunction("chdir", "/");
-
-        for (Mount mount : spec.mounts()) {
-            addMount(mount);
+        SandboxSpec.Image image = spec.image();
+        createPrivateDirectories(image == null ? STAGING_DIRECTORY : image.stagingDirectory());
+        if (image == null) {
+            mountTmpfs(STAGING_DIRECTORY, "mode=755");
+            pivotRoot(STAGING_DIRECTORY);
+            for (Mount mount : spec.mounts()) {
+                addMount(mount);
+            }
+        } else {
+            buildImageRoot(image);
         }
         for (String path : controls) {
             attachTree(path);
@@ -83,13 +90,82 @@ final class RootBuilder implements AutoCloseable {
                 SystemCalls.makeReadOnly(mount.path());
             }
         }
-        SystemCalls.makeReadOnly("/");
+        if (image == null) {
+            SystemCalls.makeReadOnly("/");
+        }
         callFunction("umask", umask);
     }
 
     @Override
     public void close() {
         treesByPath.values().forEach(tree -> SystemCalls.closeFile(tree.descriptor()));
+    }
+
+    private static void pivotRoot(String directory) throws IOException {
+        callFunction("chdir", directory);
+        callFunction("pivot_root", ".", ".");
+        callFunction("umount2", ".", MNT_DETACH);
+        callFunction("chdir", "/");
+    }
+
+    /**
+     * The hooks need the host's root, so until they have run only a chroot confines the image's links. /proc comes last, since
+     * its links lead out of a chroot.
+     */
+    private void buildImageRoot(SandboxSpec.Image image) throws IOException {
+        String staging = image.stagingDirectory();
+        callFunction("chdir", staging);
+        for (String name : List.of("upper", "work", "root")) {
+            callFunction("mkdir", name, OPEN_MODE);
+        }
+        // The options cannot have every character of a path.
+        callFunction("symlink", image.rootDirectory(), "lower");
+        callFunction(
+                "mount",
+                "overlay",
+                "root",
+                "overlay",
+                MS_NOSUID_NODEV,
+                "lowerdir=lower,upperdir=upper,workdir=work" + (spec.groupIds().isEmpty() ? ",userxattr" : ""));
+        int hostRoot = SystemCalls.openPath(Path.of("/"));
+        try {
+            callFunction("chroot", "root");
+            callFunction("chdir", "/");
+            for (Mount mount : spec.mounts()) {
+                if (mount.kind() != Kind.PROC) {
+                    addMount(mount);
+                }
+            }
+            createDirectory(spec.startDirectory());
+            attachTree("/proc");
+            callFunction("fchdir", hostRoot);
+            callFunction("chroot", ".");
+        } finally {
+            SystemCalls.closeFile(hostRoot);
+        }
+        for (List<String> hook : image.hooks()) {
+            runHook(image, hook);
+        }
+        pivotRoot(staging + "/root");
+    }
+
+    private static void runHook(SandboxSpec.Image image, List<String> hook) throws IOException {
+        Path bundle = Path.of(image.stagingDirectory());
+        Files.writeString(bundle.resolve("config.json"), "{\"ociVersion\":\"1.0.2\",\"root\":{\"path\":\"root\"}}");
+        int input =
+                SystemCalls.callFunction("open", Files.writeString(bundle.resolve("state.json"), image.hookInput()), 0);
+        Path log = Files.writeString(bundle.resolve("hook.log"), "");
+        int output = SystemCalls.callFunction("open", log, O_WRONLY);
+        try {
+            int status = Spawner.waitForExit(Spawner.spawnProcess(hook, List.of(), List.of(input, output, output)));
+            if (status != 0) {
+                throw new IOException("a hook of its device exited with status " + status + ": "
+                        + new String(Files.readAllBytes(log), UTF_8).strip());
+            }
+        } finally {
+            SystemCalls.closeFile(input);
+            SystemCalls.closeFile(output);
+        }
     }
 
     /** The calling thread must be in the sandbox's mount namespace. */
@@ -102,20 +178,20 @@ final class RootBuilder implements AutoCloseable {
     }
 
     /** All share one tmpfs. Without a cgroup, only its size keeps its files from the memory of other tasks. */
-    private void createPrivateDirectories() throws IOException {
-        mountTmpfs(STAGING_DIRECTORY, formatSize(spec.storageMib()));
+    private void createPrivateDirectories(String stagingDirectory) throws IOException {
+        mountTmpfs(stagingDirectory, formatSize(spec.storageMib()));
         for (Mount mount : spec.mounts()) {
             if (mount.kind() == Kind.PRIVATE) {
-                String directory = STAGING_DIRECTORY + "/" + treesByPath.size();
+                String directory = stagingDirectory + "/" + treesByPath.size();
                 callFunction("mkdir", directory, PRIVATE_MODE);
                 copyTree(directory, mount.path(), SystemCalls.NO_SUID);
             }
         }
     }
 
-    private void copyTreeIfPresent(String path, long attributes) throws IOException {
+    private void copyTreeIfPresent(String source, String path, long attributes) throws IOException {
         try {
-            copyTree(path, path, attributes);
+            copyTree(source, path, attributes);
         } catch (ErrnoException e) {
             if (e.getErrno() != SystemCalls.ENOENT) {
                 throw e;
@@ -133,7 +209,7 @@ final class RootBuilder implements AutoCloseable {
     private void addMount(Mount mount) throws IOException {
         createParents(mount.path());
         switch (mount.kind()) {
-            case LINK -> createEntry("symlink", mount.linkTarget(), mount.path());
+            case LINK -> createEntry("symlink", mount.source(), mount.path());
             case SKELETON -> {
                 createDirectory(mount.path());
                 mountTmpfs(mount.path(), "mode=755");

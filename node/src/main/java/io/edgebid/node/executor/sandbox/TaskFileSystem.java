@@ -106,7 +106,9 @@ public final class TaskFileSystem implements AutoCloseable {
             checkVisible(path.toRealPath().toString());
         }
         for (Model model : config.models().values()) {
-            checkCommand(model);
+            if (model.image() == null) {
+                checkCommand(model);
+            }
         }
     }
 
@@ -160,7 +162,8 @@ public final class TaskFileSystem implements AutoCloseable {
                 startDirectory.toString(),
                 Namespaces.wrapCommand(command, environment),
                 Namespaces.listAliases(environment),
-                groupIds);
+                groupIds,
+                null);
     }
 
     @Override

@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The user that task processes run as: {@code nobody} if the node is root, and otherwise the node's. */
 public final class TaskUser {
-    static final int NOBODY = 65_534;
+    public static final int NOBODY = 65_534;
 
     private static final int STICKY = 0b1_000_000_000;
     private static final int OTHERS_READ = 0b100;
@@ -57,7 +57,7 @@ public final class TaskUser {
     }
 
     /** Blocks. Returns the groups of a task that {@link #isSeparate}, and none for any other. */
-    static List<Integer> listGroupIds() throws IOException {
+    public static List<Integer> listGroupIds() throws IOException {
         if (!isSeparate()) {
             return List.of();
         }

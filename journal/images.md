@@ -1,0 +1,38 @@
+# Images, artifacts and models through the API
+
+A new model changed files on 2,880 machines, and a site without its weights won bids and then failed. Only the chosen options below were built.
+
+## Running an image
+
+| Option | Result |
+|---|---|
+| `runc` inside the watchdog's namespace | A second way to gate, signal and reap a process, with the command as pid 1. Every fencing test would need a twin |
+| **The existing sandbox, with an overlay of the unpacked image as its root** | Chosen. Lease, stop, cgroup and control socket are the same code |
+
+The sandbox holds a command back with the host's `sh` until it has its cgroup, and an image may have no shell. So the host's `sh` and `env` run through the host's dynamic loader, mounted in the container.
+The same trick runs an adapter's JVM beside a server in any image.
+
+NVIDIA's device hooks need the host's root and the container's at once. The builder therefore mounts inside a `chroot`, leaves it for the hooks, and pivots last. It mounts `/proc` last, since a link of the image to `/proc/1/root` would leave that `chroot`.
+
+## Fetching
+
+`skopeo`, `umoci` and `curl` have the authentication, redirects and whiteouts. A Java registry client would add a second HTTP stack to every node.
+`skopeo --preserve-digests` keeps the manifests' bytes, so a peer's copy verifies against the model's own digest.
+
+No leader assigns the fetch. Each node that needs something asks the others, and the lowest fetches after three rounds in which nobody has it or fetches it. A lost message costs at most a second fetch.
+The state store's connection carries only states, so chunks use the site's ordinary connections, with 512 KiB in flight for each of two clients.
+
+A machine bids only for what it has verified. Counting a fetch in a bid would save disk, but a fetch takes minutes and a move has seconds.
+
+## Versions
+
+A version is part of the task's model name, `detector@DIGEST`. Servers, warm capacity, bids and rollouts all compare that name, so none of them changed, and a task cannot change its version by moving.
+A version turns current only once the machines have it. Otherwise each `PUT` would have all submissions refused for the length of a fetch.
+
+Each node stores its site's catalog. Without that, a restarted node would report no models, and its leader would send its tasks away.
+
+## Open
+
+- Every machine that trusts a source fetches every model from it. A selector by device type would save disk.
+- An image's layers cannot be zstd, which Debian 12's `umoci` lacks.
+- `warm_models` must name a version.
