@@ -45,6 +45,7 @@ Their acknowledgement is the envelope's echo, so no field was added. A renewal t
 | Three frames at the start | 38 |
 
 Those senders probe at the same moments. The voters of a real site do not, since each uses its monotonic clock, so each takes a part of the others' queue for distance.
+That error grew with each probe. In one run of `NarrowUplinkTest` the queue stayed between 47 and 179 ms for 3 s, and all 20 tasks moved back for their latency limit. The shortest round trip now spans three probe intervals.
 
 ## Real processes
 

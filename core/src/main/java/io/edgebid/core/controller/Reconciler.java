@@ -94,7 +94,7 @@ final class Reconciler {
     /** Takes a message of another site, and returns whether the controller may handle it too. */
     boolean filterMessage(String site, SiteMessage message, boolean stale) {
         if (message.hasLeaseRequest() && !stale) {
-            retainedLeases.handleLeaseRequest(site, message.getLeaseRequest());
+            retainedLeases.handleLeaseRequest(site, message.getLeaseRequest(), leases.getMaxExtensionNanos());
         }
         if (message.hasWitnessReply()) {
             leases.handleReply(site, message.getWitnessReply());
@@ -121,7 +121,7 @@ final class Reconciler {
 
     void tick(SiteLeaseGrantor grantor, SiteLeaseGrantor.Listener listener) {
         if (context.isReconciling()) {
-            retainedLeases.tick(grantor, listener);
+            retainedLeases.tick(grantor, listener, leases.getMaxExtensionNanos());
             leases.tick(grantor, host -> grantor.isHandingOver(host) || retainedLeases.isUndecided(host));
             context.setReconciling(!areWorkersKnown() || !leases.areOver());
         }

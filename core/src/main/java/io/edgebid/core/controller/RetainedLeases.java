@@ -47,7 +47,7 @@ final class RetainedLeases {
     }
 
     /** Takes a request that is the host's newest, and recent. */
-    void handleLeaseRequest(String host, LeaseRequest request) {
+    void handleLeaseRequest(String host, LeaseRequest request, long maxExtensionNanos) {
         Generation generation = generationsByHost.get(host);
         List<PlacementStatus> statuses = request.getStatusesList();
         if (generation != null
@@ -56,7 +56,7 @@ final class RetainedLeases {
                 && request.getWitnessVersion() == generation.getWitnessVersion()
                 && request.getAfterAttemptId() == 0
                 && !request.hasLastAttemptId()
-                && context.getAge(context.getStartNanos()) > Timing.addDrift(Timing.SITE_LEASE)
+                && context.getAge(context.getStartNanos()) > Timing.addDrift(Timing.SITE_LEASE + maxExtensionNanos)
                 && statuses.stream().anyMatch(status -> status.getPhase() == PlacementPhase.PLACEMENT_PHASE_READY)
                 && statuses.stream().allMatch(status -> isKnownAndRunning(host, status))) {
             verifiedHosts.add(host);
@@ -64,10 +64,12 @@ final class RetainedLeases {
     }
 
     /** Revokes the lease of each host that is silent, or has not been verified in time. */
-    void tick(SiteLeaseGrantor grantor, SiteLeaseGrantor.Listener listener) {
+    void tick(SiteLeaseGrantor grantor, SiteLeaseGrantor.Listener listener, long maxExtensionNanos) {
         for (String host : List.copyOf(generationsByHost.keySet())) {
             if (isUndecided(host)
-                    && (!grantor.isInContact(host) || context.getAge(context.getStartNanos()) > Timing.LINK_TIMEOUT)) {
+                    && (!grantor.isInContact(host)
+                            || context.getAge(context.getStartNanos())
+                                    > Timing.LINK_TIMEOUT + Timing.addDrift(maxExtensionNanos))) {
                 generationsByHost.remove(host);
                 Generation generation = context.getLedger().findGrantedGeneration(host);
                 if (generation != null) {

@@ -282,6 +282,7 @@ record SiteViews(LeaderContext context, Components components, Quorum quorum) {
         putIfSet(values, "cache_fraction", policy.cacheFraction());
         putIfSet(values, "move_cooldown_s", policy.moveCooldownS());
         putIfSet(values, "returns_per_second", policy.returnsPerSecond());
+        putIfSet(values, "disconnect_timeout_s", policy.disconnectTimeoutS());
         return values;
     }
 

@@ -22,6 +22,8 @@ final class IdleReservations {
     private final SiteLeaseHolder siteLeases;
     private final Consumer<Reservation.Builder> updater;
     private final Map<String, Long> grantNanosByOrigin = new HashMap<>();
+    /** The latest tick at which none of this site's own tasks was pending. */
+    private long noPendingNanos = Timing.NEVER;
 
     /** {@code updater} stores a changed reservation, and tells its origin. */
     IdleReservations(LeaderContext context, SiteLeaseHolder siteLeases, Consumer<Reservation.Builder> updater) {
@@ -38,6 +40,9 @@ final class IdleReservations {
 
     void tick() {
         ReservationTable reservations = context.getLedger().getReservations();
+        if (context.getLedger().getTasks().listPending().isEmpty()) {
+            noPendingNanos = context.getNowNanos();
+        }
         int freedCount = 0;
         for (String origin : reservations.listHostedOrigins()) {
             long silenceNanos = context.getObservedAge(grantNanosByOrigin.getOrDefault(origin, Timing.NEVER));
@@ -61,16 +66,20 @@ final class IdleReservations {
             // It has never run, so it has no state that its origin lacks.
             return ReservationState.RESERVATION_STATE_RELEASING;
         }
-        // After a shorter outage the task continues in place. A returned one keeps its checkpoint.
-        return silenceNanos >= Timing.LINK_TIMEOUT && (suspended || isStoppedByLease(reservation))
+        // After a shorter outage the task continues in place, unless this site needs the room. A returned one keeps its
+        // checkpoint.
+        long graceNanos = context.getObservedAge(noPendingNanos) > Timing.REPLY_TIMEOUT
+                ? 0
+                : Timing.LINK_TIMEOUT - Timing.SITE_LEASE;
+        return silenceNanos >= Timing.SITE_LEASE + graceNanos
+                        && (suspended || isStoppedByLease(reservation, graceNanos))
                 ? ReservationState.RESERVATION_STATE_RETURNED
                 : null;
     }
 
-    private boolean isStoppedByLease(Reservation reservation) {
+    private boolean isStoppedByLease(Reservation reservation, long graceNanos) {
         return reservation.getState() == ReservationState.RESERVATION_STATE_CONFIRMED
                 && reservation.getExecutionId() == 0
-                && context.getObservedAge(siteLeases.getExpiryNanos(siteLeases.getLeaseId(reservation)))
-                        >= Timing.LINK_TIMEOUT - Timing.SITE_LEASE;
+                && context.getObservedAge(siteLeases.getExpiryNanos(siteLeases.getLeaseId(reservation))) >= graceNanos;
     }
 }

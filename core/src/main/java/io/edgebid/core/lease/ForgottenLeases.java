@@ -46,6 +46,7 @@ public final class ForgottenLeases {
     private List<String> sites;
     private Set<String> stoppingHosts = Set.of();
     private long requestNanos = Timing.NEVER;
+    private long maxExtensionNanos;
 
     /** {@code isVerified} is true for a host that has shown that it has no forgotten lease or task. */
     public ForgottenLeases(LeaderContext context, Predicate<String> isVerified) {
@@ -54,6 +55,12 @@ public final class ForgottenLeases {
         this.siteIdsDigest = context.getDirectory().computeSiteIdsDigest();
         this.sites = listOtherSites();
         this.generationId = context.generateId();
+        this.maxExtensionNanos = new LeaseExtensions(context).getCityMaxNanos();
+    }
+
+    /** Returns by how much this site may have extended a forgotten grant: the most that it or another site knows of. */
+    public long getMaxExtensionNanos() {
+        return maxExtensionNanos;
     }
 
     private List<String> listOtherSites() {
@@ -94,6 +101,7 @@ public final class ForgottenLeases {
     }
 
     public void handleReply(String site, WitnessReply reply) {
+        maxExtensionNanos = Math.max(maxExtensionNanos, reply.getCityExtensionNanos());
         String host = reply.getLease().getHost();
         if (reply.getLease().equals(createLeaseId(site))) {
             List<String> unlisted = reply.getSiteIdsList().stream()
@@ -114,7 +122,7 @@ public final class ForgottenLeases {
     /** Returns whether no other site can run a task under a forgotten lease, now or later. */
     public boolean areOver() {
         return sites.isEmpty()
-                || (context.getAge(context.getStartNanos()) > Timing.addDrift(Timing.SITE_LEASE)
+                || (context.getAge(context.getStartNanos()) > Timing.addDrift(Timing.SITE_LEASE + maxExtensionNanos)
                         && sites.stream().allMatch(this::isOverAt));
     }
 

@@ -31,6 +31,7 @@ final class HostMonitor {
 
     private final LeaderContext context;
     private final Peer host;
+    private final LeaseExtensions extensions;
     private final Map<String, WitnessState> statesByWitness = new HashMap<>();
     private long heardNanos;
     private long grantNanos;
@@ -38,7 +39,8 @@ final class HostMonitor {
     private long auditNanos = Timing.NEVER;
     private long queryNanos = Timing.NEVER;
 
-    HostMonitor(LeaderContext context, Peer host) {
+    HostMonitor(LeaderContext context, Peer host, LeaseExtensions extensions) {
+        this.extensions = extensions;
         this.context = context;
         this.host = host;
         this.heardNanos = context.getStartNanos();
@@ -61,7 +63,7 @@ final class HostMonitor {
      * heard but hears nothing would otherwise keep that lease from ending.
      */
     boolean tryGrantOriginLease() {
-        if (getLinkSilence() >= ORIGIN_SILENCE) {
+        if (getLinkSilence() >= ORIGIN_SILENCE + extensions.getGrantedNanos(host)) {
             return false;
         }
         originLeaseGrantNanos = grantNanos;
@@ -70,8 +72,8 @@ final class HostMonitor {
 
     /** Returns whether the host is silent, and no grant of an origin lease can be in force. */
     boolean isOriginLeaseOver() {
-        return getLinkSilence() >= ORIGIN_SILENCE
-                && context.getAge(originLeaseGrantNanos) > Timing.addDrift(Timing.SITE_LEASE);
+        return getLinkSilence() >= ORIGIN_SILENCE + extensions.getGrantedNanos(host)
+                && isGrantOver(originLeaseGrantNanos);
     }
 
     void recordReply(String witness, WitnessReply reply) {
@@ -117,13 +119,13 @@ final class HostMonitor {
     /** Replies from the witnesses also show that the origin is connected, so that its own silence counts. */
     boolean isRevocationJustified(Generation generation) {
         List<String> witnesses = generation.getWitnessesList();
-        boolean hostLost = context.getObservedAge(heardNanos) >= ORIGIN_SILENCE
+        boolean hostLost = context.getObservedAge(heardNanos) >= ORIGIN_SILENCE + extensions.getGrantedNanos(host)
                 && Majority.isSatisfied(
                         witnesses,
                         witness -> hasContact(witness, MIN_CONTACT)
                                 && getWitnessState(witness).silenceNanos >= Timing.OUTAGE_TIMEOUT);
         // A host that only the witnesses can reach is useless, since the task's stream comes from the origin.
-        boolean linkLost = getLinkSilence() >= Timing.LINK_TIMEOUT
+        boolean linkLost = getLinkSilence() >= Timing.LINK_TIMEOUT + extensions.getGrantedNanos(host)
                 && Majority.isSatisfied(
                         witnesses, witness -> hasContact(witness, Timing.LINK_TIMEOUT - Timing.READINESS_TIMEOUT));
         return hostLost || linkLost;
@@ -150,7 +152,11 @@ final class HostMonitor {
     }
 
     private boolean areOwnGrantsOver() {
-        return context.getAge(grantNanos) > Timing.addDrift(Timing.SITE_LEASE);
+        return isGrantOver(grantNanos);
+    }
+
+    private boolean isGrantOver(long startNanos) {
+        return context.getAge(startNanos) > Timing.addDrift(Timing.SITE_LEASE + extensions.getOwnMaxNanos());
     }
 
     long getLinkSilence() {

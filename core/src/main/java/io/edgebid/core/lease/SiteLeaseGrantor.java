@@ -43,6 +43,7 @@ public final class SiteLeaseGrantor {
     private final LeaderContext context;
     private final PeerTable peers;
     private final WitnessSelector witnessSelector;
+    private final LeaseExtensions extensions;
     private final Map<String, HostMonitor> monitorsByHost = new HashMap<>();
     private final Set<String> reportedSilentHosts = new HashSet<>();
     private final Set<String> hostsAwaitingRenewal = new LinkedHashSet<>();
@@ -51,6 +52,7 @@ public final class SiteLeaseGrantor {
         this.context = context;
         this.peers = peers;
         this.witnessSelector = new WitnessSelector(context, peers);
+        this.extensions = new LeaseExtensions(context);
     }
 
     /** Returns whether a revocation is in progress, during which nothing may be placed at the host. */
@@ -120,6 +122,7 @@ public final class SiteLeaseGrantor {
         return LeaseGrant.newBuilder()
                 .setLease(toLeaseId(generation))
                 .setStart(monitor.recordGrant())
+                .setExtensionNanos(extensions.getGrantedNanos(peers.getPeer(host)))
                 .setOriginLeaseId(
                         generation.getOriginLeaseId() != 0 && monitor.tryGrantOriginLease()
                                 ? generation.getOriginLeaseId()
@@ -173,6 +176,7 @@ public final class SiteLeaseGrantor {
     }
 
     public void tick(Listener listener) {
+        extensions.tick();
         hostsAwaitingRenewal.forEach(this::sendGrant);
         hostsAwaitingRenewal.clear();
         endOriginLeases(listener);
@@ -329,7 +333,7 @@ public final class SiteLeaseGrantor {
     }
 
     private HostMonitor getMonitor(String host) {
-        return monitorsByHost.computeIfAbsent(host, _ -> new HostMonitor(context, peers.getPeer(host)));
+        return monitorsByHost.computeIfAbsent(host, _ -> new HostMonitor(context, peers.getPeer(host), extensions));
     }
 
     private LeaseId toLeaseId(Generation generation) {

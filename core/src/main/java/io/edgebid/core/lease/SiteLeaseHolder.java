@@ -49,6 +49,9 @@ public final class SiteLeaseHolder {
         long listedAttemptId;
 
         long startNanos = Timing.NEVER;
+        /** A later grant of a witness may end before an extended one of the origin. */
+        long expiryNanos = Timing.NEVER;
+
         long requestNanos = Timing.NEVER;
         long extraRequestNanos = Timing.NEVER;
         /** When this leader last changed the stored generation. */
@@ -56,6 +59,7 @@ public final class SiteLeaseHolder {
 
         long originLeaseId;
         long originLeaseStartNanos = Timing.NEVER;
+        long originLeaseExpiryNanos = Timing.NEVER;
     }
 
     private final LeaderContext context;
@@ -80,9 +84,9 @@ public final class SiteLeaseHolder {
     public long getExpiryNanos(LeaseId lease) {
         Renewal renewal = getRenewal(lease.getOrigin());
         if (renewal.originLeaseId != 0 && renewal.originLeaseId == lease.getGenerationId()) {
-            return renewal.originLeaseStartNanos + Timing.SITE_LEASE;
+            return renewal.originLeaseExpiryNanos;
         }
-        return renewal.generationId == lease.getGenerationId() ? renewal.startNanos + Timing.SITE_LEASE : Timing.NEVER;
+        return renewal.generationId == lease.getGenerationId() ? renewal.expiryNanos : Timing.NEVER;
     }
 
     /** Returns whether the grant renewed a lease that was close to its end or past it. */
@@ -103,16 +107,20 @@ public final class SiteLeaseHolder {
         if (renewal.generationId != generation.getId()) {
             renewal.generationId = generation.getId();
             renewal.startNanos = Timing.NEVER;
+            renewal.expiryNanos = Timing.NEVER;
             renewal.witnessStartNanos.clear();
         }
         long startNanos = grant.getStart().getNanos();
-        boolean originLeaseUrgent = fromOrigin && renewOriginLease(renewal, grant.getOriginLeaseId(), startNanos);
+        long durationNanos = Timing.SITE_LEASE + (fromOrigin ? grant.getExtensionNanos() : 0);
+        boolean originLeaseUrgent =
+                fromOrigin && renewOriginLease(renewal, grant.getOriginLeaseId(), startNanos, durationNanos);
         if (!fromOrigin) {
             renewal.witnessStartNanos.merge(grantor, startNanos, Math::max);
             startNanos = Majority.findLatestTime(
                     generation.getWitnessesList(),
                     witness -> renewal.witnessStartNanos.getOrDefault(witness, Timing.NEVER));
         }
+        renewal.expiryNanos = Math.max(renewal.expiryNanos, startNanos + durationNanos);
         if (startNanos <= renewal.startNanos) {
             return originLeaseUrgent;
         }
@@ -125,13 +133,14 @@ public final class SiteLeaseHolder {
     }
 
     /** Returns whether the origin lease is new, or was close to its end or past it. */
-    private boolean renewOriginLease(Renewal renewal, long id, long startNanos) {
+    private boolean renewOriginLease(Renewal renewal, long id, long startNanos, long durationNanos) {
         if (id == 0 || startNanos <= renewal.originLeaseStartNanos) {
             return false;
         }
         boolean urgent = id != renewal.originLeaseId || context.getAge(renewal.originLeaseStartNanos) > URGENT_AGE;
         renewal.originLeaseId = id;
         renewal.originLeaseStartNanos = startNanos;
+        renewal.originLeaseExpiryNanos = startNanos + durationNanos;
         return urgent;
     }
 
@@ -149,10 +158,12 @@ public final class SiteLeaseHolder {
                 continue;
             }
             Renewal renewal = getRenewal(origin);
-            long age = context.getAge(renewal.generationId == generation.getId() ? renewal.startNanos : Timing.NEVER);
+            boolean granted = renewal.generationId == generation.getId();
+            long age = context.getAge(granted ? renewal.startNanos : Timing.NEVER);
             long originLeaseAge = context.getAge(renewal.originLeaseStartNanos);
             boolean overdue = age >= Timing.SITE_LEASE_RENEWAL_INTERVAL
-                    || (originLeaseAge >= Timing.SITE_LEASE_RENEWAL_INTERVAL && originLeaseAge < Timing.SITE_LEASE);
+                    || (originLeaseAge >= Timing.SITE_LEASE_RENEWAL_INTERVAL
+                            && context.getNowNanos() < renewal.originLeaseExpiryNanos);
             LeaseRequest.Builder request = LeaseRequest.newBuilder()
                     .setLease(createLeaseId(origin, generation.getId()))
                     .setWitnessVersion(generation.getWitnessVersion());
@@ -166,7 +177,7 @@ public final class SiteLeaseHolder {
                 boolean early = intervalNanos < Timing.SITE_LEASE_RENEWAL_INTERVAL + Timing.TICK_INTERVAL / 2
                         && context.getAge(Math.max(renewal.requestNanos, renewal.extraRequestNanos))
                                 > intervalNanos - Timing.TICK_INTERVAL;
-                if (early || isUrgent(age) || isUrgent(originLeaseAge)) {
+                if (early || (granted && isUrgent(renewal.expiryNanos)) || isUrgent(renewal.originLeaseExpiryNanos)) {
                     // It lists no task, so it costs little.
                     renewal.extraRequestNanos = context.getNowNanos();
                     context.send(origin, SiteMessage.newBuilder().setLeaseRequest(request.setLastAttemptId(0)));
@@ -200,9 +211,10 @@ public final class SiteLeaseHolder {
         }
     }
 
-    /** Returns whether a lease of this age is about to end, so that each tick asks for it. */
-    private static boolean isUrgent(long ageNanos) {
-        return ageNanos > Timing.READINESS_TIMEOUT && ageNanos < Timing.SITE_LEASE;
+    /** Returns whether a lease is about to end, so that each tick asks for it. */
+    private boolean isUrgent(long expiryNanos) {
+        long remainingNanos = expiryNanos - context.getNowNanos();
+        return remainingNanos > 0 && remainingNanos < Timing.SITE_LEASE - Timing.READINESS_TIMEOUT;
     }
 
     /** Adds as many statuses as fit in a frame, continuing where the previous request ended. */

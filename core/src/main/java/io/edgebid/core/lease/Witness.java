@@ -27,10 +27,12 @@ public final class Witness {
     }
 
     private final LeaderContext context;
+    private final LeaseExtensions extensions;
     private final Map<SitePair, Long> grantNanos = new HashMap<>();
 
     public Witness(LeaderContext context) {
         this.context = context;
+        this.extensions = new LeaseExtensions(context);
     }
 
     public void handleLeaseRequest(Peer host, LeaseRequest request) {
@@ -67,7 +69,7 @@ public final class Witness {
         }
         // An earlier leader may have granted until this term began.
         long lastGrantNanos = grantNanos.getOrDefault(SitePair.of(lease), context.getStartNanos());
-        WitnessReply.Builder reply = WitnessReply.newBuilder();
+        WitnessReply.Builder reply = WitnessReply.newBuilder().setCityExtensionNanos(extensions.getCityMaxNanos());
         if (request.hasSiteIdsDigest()
                 && request.getSiteIdsDigest() != context.getDirectory().computeSiteIdsDigest()) {
             context.getDirectory().getSites().forEach(site -> reply.addSiteIds(site.id()));

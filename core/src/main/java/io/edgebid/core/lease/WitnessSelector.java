@@ -8,10 +8,8 @@ import io.edgebid.core.proto.Generation;
 import io.edgebid.core.proto.LedgerRecord;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Chooses the third sites that can renew a host's lease while its origin is unreachable. */
@@ -22,6 +20,7 @@ final class WitnessSelector {
     private final LeaderContext context;
     private final PeerTable peers;
     private final Map<String, Long> removalNanosBySite = new HashMap<>();
+    private final Map<String, Long> improvementNanosByHost = new HashMap<>();
 
     WitnessSelector(LeaderContext context, PeerTable peers) {
         this.context = context;
@@ -50,7 +49,7 @@ final class WitnessSelector {
         return List.copyOf(witnesses);
     }
 
-    /** Replaces a witness that has long been silent, or all of them after the city has lost one or grown. */
+    /** Replaces a witness that has long been silent or is in a bad district, or all of them after the city has lost one or grown. */
     void reviseWitnesses(Generation generation) {
         if (generation.getPreviousWitnessesCount() > 0) {
             return;
@@ -71,6 +70,30 @@ final class WitnessSelector {
                 writeWitnesses(generation, generation.toBuilder().setWitnesses(index, replacement.getId()));
             }
             return;
+        }
+        improveDistricts(generation);
+    }
+
+    /** A witness may have been chosen while better ones were silent, or by release 0.5.0. Rare, since it scans every candidate. */
+    private void improveDistricts(Generation generation) {
+        String host = generation.getSite();
+        if (context.getAge(improvementNanosByHost.getOrDefault(host, context.getStartNanos())) < Timing.LINK_TIMEOUT) {
+            return;
+        }
+        improvementNanosByHost.put(host, context.getNowNanos());
+        for (int index = 0; index < generation.getWitnessesCount(); index++) {
+            List<String> others = new ArrayList<>(generation.getWitnessesList());
+            Peer witness = peers.getPeer(others.remove(index));
+            if (peers.isSilent(witness) || !(sharesDistrict(witness, host) || witness.isInOwnDistrict())) {
+                continue;
+            }
+            Peer best = chooseWitness(host, others);
+            if (best != null
+                    && best.getReceiptNanos() != Timing.NEVER
+                    && computePenalty(best, host, others) < computePenalty(witness, host, others)) {
+                writeWitnesses(generation, generation.toBuilder().setWitnesses(index, best.getId()));
+                return;
+            }
         }
     }
 
@@ -99,26 +122,22 @@ final class WitnessSelector {
                         .setWitnessVersion(previous.getWitnessVersion() + 1)));
     }
 
-    /** Prefers a site that replies, then one whose district would not fail together with the others involved. */
+    /**
+     * Prefers a site that replies. Then one that leaves a majority of the witnesses outside the host's district, without which
+     * that district's outage would block a revocation, and outside the origin's, whose outage would block every renewal.
+     * Then one in a district of its own.
+     */
     private @Nullable Peer chooseWitness(String host, List<String> chosen) {
         List<Peer> candidates = peers.getCandidates();
         if (candidates.isEmpty()) {
             return null;
         }
-        String originDistrict = context.getSite().district();
-        Set<String> districts = new HashSet<>();
-        districts.add(peers.getPeer(host).getSite().district());
-        chosen.forEach(witness -> districts.add(peers.getPeer(witness).getSite().district()));
         Peer best = null;
         int bestPenalty = Integer.MAX_VALUE;
         int offset = context.getRandom().nextInt(candidates.size());
         for (int index = 0; index < candidates.size() && bestPenalty > 0; index++) {
             Peer peer = candidates.get((offset + index) % candidates.size());
-            String district = peer.getSite().district();
-            int penalty = computePenalty(
-                    peers.isSilent(peer),
-                    !district.isEmpty() && district.equals(originDistrict),
-                    !district.isEmpty() && districts.contains(district));
+            int penalty = computePenalty(peer, host, chosen);
             if (penalty < bestPenalty
                     && !peer.getId().equals(host)
                     && !chosen.contains(peer.getId())
@@ -130,8 +149,30 @@ final class WitnessSelector {
         return best;
     }
 
+    private int computePenalty(Peer peer, String host, List<String> chosen) {
+        boolean withHost = sharesDistrict(peer, host);
+        boolean withOrigin = peer.isInOwnDistrict();
+        boolean withWitness = false;
+        for (String witness : chosen) {
+            withWitness |= sharesDistrict(peer, witness);
+        }
+        return encodeConditions(
+                peers.isSilent(peer),
+                withHost && withWitness,
+                withOrigin && withWitness,
+                withHost,
+                withOrigin,
+                withWitness);
+    }
+
+    private boolean sharesDistrict(Peer peer, String site) {
+        String district = peer.getSite().district();
+        return !district.isEmpty()
+                && district.equals(peers.getPeer(site).getSite().district());
+    }
+
     /** Each condition that is true outweighs all later ones together. */
-    private static int computePenalty(boolean... conditions) {
+    private static int encodeConditions(boolean... conditions) {
         int penalty = 0;
         for (boolean condition : conditions) {
             penalty = (penalty << 1) | (condition ? 1 : 0);

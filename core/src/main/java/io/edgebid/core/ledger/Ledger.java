@@ -13,6 +13,7 @@ import io.edgebid.core.proto.DrainProgress;
 import io.edgebid.core.proto.Generation;
 import io.edgebid.core.proto.LateResult;
 import io.edgebid.core.proto.LeaseId;
+import io.edgebid.core.proto.LeaseLimits;
 import io.edgebid.core.proto.LedgerPosition;
 import io.edgebid.core.proto.LedgerRecord;
 import io.edgebid.core.proto.LedgerSnapshot;
@@ -90,6 +91,7 @@ public final class Ledger {
     private long groupNonce;
     private long recordCount;
     private boolean rollbackDetected;
+    private LeaseLimits leaseLimits = LeaseLimits.getDefaultInstance();
     private long rollbackTerm;
     private long changeCount;
     private boolean loading = true;
@@ -216,6 +218,7 @@ public final class Ledger {
             case PUT_DRAIN_STATE -> capacity.setDrainState(record.getPutDrainState());
             case PUT_MACHINE_HEALTH -> capacity.setMachineHealth(record.getPutMachineHealth());
             case PUT_FORMAT_VERSION -> setFormatVersion(record.getPutFormatVersion());
+            case PUT_LEASE_LIMITS -> leaseLimits = record.getPutLeaseLimits();
             case PUT_COMMITTEE_STATE -> committeeState = record.getPutCommitteeState();
             case PUT_MODEL_VERSION ->
                 modelVersionsById.put(record.getPutModelVersion().getId(), record.getPutModelVersion());
@@ -331,6 +334,10 @@ public final class Ledger {
     /** Returns whether {@code position}, which this site once stated as committed, is not part of this ledger. */
     public boolean lacksPosition(LedgerPosition position) {
         return position.getGroupNonce() != groupNonce && lineage.lacksPosition(position);
+    }
+
+    public LeaseLimits getLeaseLimits() {
+        return leaseLimits;
     }
 
     public CommitteeState getCommitteeState() {
@@ -512,6 +519,9 @@ public final class Ledger {
         relayedResultsById
                 .values()
                 .forEach(row -> untimed.accept(LedgerRecord.newBuilder().setPutRelayedResult(row)));
+        if (!leaseLimits.equals(LeaseLimits.getDefaultInstance())) {
+            untimed.accept(LedgerRecord.newBuilder().setPutLeaseLimits(leaseLimits));
+        }
         if (committeeState.hasCurrent()) {
             untimed.accept(LedgerRecord.newBuilder().setPutCommitteeState(committeeState));
         }

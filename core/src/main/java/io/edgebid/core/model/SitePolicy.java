@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  * @param warmModels the demand that the operator expects, in addition to what the site has seen
  * @param servedOrigins the only other sites whose tasks the site takes
  * @param originFractions the most that the tasks of one other origin may take, by its id or else by {@link #ANY_ORIGIN}
+ * @param disconnectTimeoutS the longest cut between this site and a host that stops none of this site's tasks there
  */
 public record SitePolicy(
         @Nullable Double highWatermark,
@@ -36,7 +37,8 @@ public record SitePolicy(
         @Nullable Double cacheFraction,
         @Nullable List<ModelHint> warmModels,
         @Nullable List<String> servedOrigins,
-        @Nullable Map<String, Double> originFractions) {
+        @Nullable Map<String, Double> originFractions,
+        @Nullable Double disconnectTimeoutS) {
     /** The values of the API's field of the same name. */
     public enum OnOriginUnreachable {
         CONTINUE,
@@ -63,6 +65,12 @@ public record SitePolicy(
     /** A larger value is probably in the wrong unit. */
     private static final int MAX_CHECKPOINT_RATE_MBPS = 100_000;
 
+    /** What a lease of {@link Timing#SITE_LEASE} survives. */
+    private static final int MIN_DISCONNECT_TIMEOUT_S = 2;
+
+    /** Half of {@link Timing#RETENTION}, for which the other sites remember a value that has been lowered. */
+    public static final int MAX_DISCONNECT_TIMEOUT_S = 300;
+
     /** The highest priority level that the API accepts for a task. */
     private static final int MAX_PRIORITY = 9;
 
@@ -76,6 +84,7 @@ public record SitePolicy(
         checkRange("move_cooldown_s", moveCooldownS, 1, MAX_MOVE_COOLDOWN_S);
         checkRange("returns_per_second", returnsPerSecond, 0, MAX_RETURNS_PER_SECOND);
         checkRange("cache_fraction", cacheFraction, 0, 1);
+        checkRange("disconnect_timeout_s", disconnectTimeoutS, MIN_DISCONNECT_TIMEOUT_S, MAX_DISCONNECT_TIMEOUT_S);
         if (warmModels != null) {
             warmModels = List.copyOf(warmModels);
             checkRange("the number of warm_models", warmModels.size(), 0, Models.MAX_SHARED_COUNT);
@@ -115,6 +124,7 @@ public record SitePolicy(
                 null,
                 null,
                 null,
+                null,
                 null);
     }
 
@@ -132,7 +142,8 @@ public record SitePolicy(
                 cacheFraction,
                 warmModels,
                 servedOrigins,
-                originFractions);
+                originFractions,
+                disconnectTimeoutS);
     }
 
     public SitePolicy withOriginLimits(@Nullable List<String> origins, @Nullable Map<String, Double> fractions) {
@@ -149,7 +160,8 @@ public record SitePolicy(
                 cacheFraction,
                 warmModels,
                 origins,
-                fractions);
+                fractions,
+                disconnectTimeoutS);
     }
 
     /** Returns the most that the tasks of this other origin may take: 0 if it is not served, and null without a limit. */
@@ -219,7 +231,33 @@ public record SitePolicy(
                 fraction,
                 warmModels,
                 servedOrigins,
-                originFractions);
+                originFractions,
+                disconnectTimeoutS);
+    }
+
+    public SitePolicy withDisconnectTimeout(@Nullable Double timeoutS) {
+        return new SitePolicy(
+                highWatermark,
+                lowWatermark,
+                reservedFraction,
+                reservedPriority,
+                hostingFraction,
+                moveCooldownS,
+                returnsPerSecond,
+                checkpointRateMbps,
+                onOriginUnreachable,
+                cacheFraction,
+                warmModels,
+                servedOrigins,
+                originFractions,
+                timeoutS);
+    }
+
+    /** Returns how much longer than {@link Timing#SITE_LEASE} this site's grants last. A clock's drift must not use that up. */
+    public long computeLeaseExtensionNanos() {
+        return disconnectTimeoutS == null
+                ? 0
+                : Timing.addDrift(Timing.fromSeconds(disconnectTimeoutS - MIN_DISCONNECT_TIMEOUT_S));
     }
 
     public double resolveCacheFraction() {

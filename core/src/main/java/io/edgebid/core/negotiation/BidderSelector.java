@@ -236,7 +236,10 @@ final class BidderSelector {
                 negotiation.startNanos,
                 siteCount,
                 previous == null ? null : previous.reason);
-        return likelihood == Likelihood.HIGH && (peers.isSilent(peer) || peer.lacksModel(negotiation.demand.spec()))
+        return likelihood == Likelihood.HIGH
+                        && (peers.isSilent(peer)
+                                || peer.hasFlapped(context.getNowNanos())
+                                || peer.lacksModel(negotiation.demand.spec()))
                 ? Likelihood.LOW
                 : likelihood;
     }

@@ -49,6 +49,9 @@ public final class EnvelopeRouter {
     public boolean receive(Peer peer, SiteEnvelope envelope, long arrivalNanos) {
         long previousTerm = peer.getLatestTime().getTerm();
         int previousLeader = peer.getLeader();
+        // A site that has not been heard before may just have been starting, and a busy one still sends something.
+        boolean wasQuiet = previousTerm != 0 && context.getAge(peer.getReceiptNanos()) >= Timing.READINESS_TIMEOUT;
+        peers.recordReceipt(peer, wasQuiet ? peer.getSilenceNanos(context.getNowNanos()) : 0);
         boolean newer = peer.update(envelope, arrivalNanos);
         peer.getPositions().recordPosition(envelope.getPosition(), context.getNowNanos());
         LeaderTime echo = envelope.getEcho();

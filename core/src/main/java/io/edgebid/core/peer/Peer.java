@@ -16,6 +16,9 @@ public final class Peer {
     /** A leader that has been silent this long is replaced even by an earlier term or time, as after a loss of data. */
     private static final long LEADER_RETENTION = Timing.fromMillis(5000);
 
+    /** Longer than the gaps between the cuts of a flapping link. */
+    private static final long FLAP_RETENTION = Timing.fromMillis(60_000);
+
     private final Site site;
     private final boolean inOwnDistrict;
     private final long declaredSlots;
@@ -36,6 +39,7 @@ public final class Peer {
     private long sentSequenceNumber;
     private long receivedSequenceNumber;
     private long gapNanos = Timing.NEVER;
+    private long outageEndNanos = Timing.NEVER;
     private boolean gapReported;
 
     Peer(Site site, String ownDistrict) {
@@ -52,6 +56,19 @@ public final class Peer {
 
     public Site getSite() {
         return site;
+    }
+
+    public boolean isInOwnDistrict() {
+        return inOwnDistrict;
+    }
+
+    /** Returns whether the site has lately been unreachable while others were not, and so may soon be again. */
+    public boolean hasFlapped(long nowNanos) {
+        return nowNanos - outageEndNanos < FLAP_RETENTION;
+    }
+
+    void recordOutageEnd(long nowNanos) {
+        outageEndNanos = nowNanos;
     }
 
     public RttEstimator getRtt() {

@@ -27,6 +27,9 @@ public final class PeerTable {
     private final List<Peer> candidates = new ArrayList<>();
     private long queueingDelayNanos;
     private long ownRadiusNanos;
+    private long receiptNanos = Timing.NEVER;
+    /** When this site last heard another after hearing none, although several had been asked. */
+    private long isolationEndNanos = Timing.NEVER;
 
     /** Starts from what the previous leader knew, so that a failover does not wait for new measurements. */
     public PeerTable(LeaderContext context, List<PeerSummary> inherited) {
@@ -142,6 +145,19 @@ public final class PeerTable {
 
     Collection<Peer> getPeers() {
         return peersById.values();
+    }
+
+    /** Called for each envelope. {@code silenceNanos} is how long the site had left a request unanswered while it sent nothing. */
+    void recordReceipt(Peer peer, long silenceNanos) {
+        long nowNanos = context.getNowNanos();
+        if (nowNanos - receiptNanos >= Timing.SITE_LEASE_RENEWAL_INTERVAL
+                && candidates.stream().filter(this::isSilent).count() > 1) {
+            isolationEndNanos = nowNanos;
+        }
+        receiptNanos = nowNanos;
+        if (silenceNanos >= Timing.SITE_LEASE_RENEWAL_INTERVAL && nowNanos - silenceNanos > isolationEndNanos) {
+            peer.recordOutageEnd(nowNanos);
+        }
     }
 
     void addQueueingDelay(long delayNanos) {

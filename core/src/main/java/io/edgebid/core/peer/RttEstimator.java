@@ -44,7 +44,7 @@ public final class RttEstimator {
     private int sampleCount;
     private long minimum;
     private long median;
-    private long lowerQuartile;
+    private long lowerBound;
     private long probeMedian;
     private long upperBound = Long.MAX_VALUE;
 
@@ -67,11 +67,11 @@ public final class RttEstimator {
     }
 
     /**
-     * Returns a round trip that the link itself exceeds most of the time. A sample can still contain queueing delay, which only
+     * Returns a round trip that the link itself exceeds most of the time, and still does. A sample can still contain queueing delay, which only
      * adds to it, so this and not the median shows that a link has become too slow.
      */
     public long getLowerBoundNanos() {
-        return Math.min(median, lowerQuartile);
+        return Math.min(median, lowerBound);
     }
 
     /** Returns a value that the mean is very unlikely to exceed; {@code Long.MAX_VALUE} until the link is measured. */
@@ -188,9 +188,11 @@ public final class RttEstimator {
         if (probeSamples.size() == WINDOW_SIZE) {
             probeSamples.removeFirst();
         }
+        // A delay that has ended fills the window for some more seconds.
+        long latestNanos = probeSamples.isEmpty() ? rttNanos : Math.max(probeSamples.getLast(), rttNanos);
         probeSamples.addLast(rttNanos);
         long[] sorted = sortSamples(probeSamples);
-        lowerQuartile = sorted[(int) (LOWER_QUARTILE_FRACTION * (sorted.length - 1))];
+        lowerBound = Math.min(latestNanos, sorted[(int) (LOWER_QUARTILE_FRACTION * (sorted.length - 1))]);
         probeMedian = sorted[sorted.length / 2];
     }
 

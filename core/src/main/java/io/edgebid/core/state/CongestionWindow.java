@@ -41,6 +41,8 @@ public final class CongestionWindow<P> {
 
         long baseRttNanos = Long.MAX_VALUE;
         long previousRttNanos = Long.MAX_VALUE;
+        /** The shortest round trips since the latest probe, and between the two before it. */
+        final long[] minimaNanos = {Long.MAX_VALUE, Long.MAX_VALUE};
     }
 
     private final int frameBytes;
@@ -144,6 +146,7 @@ public final class CongestionWindow<P> {
         boolean queueEmpty =
                 path.baseRttNanos != Long.MAX_VALUE && rttNanos - path.baseRttNanos < Timing.TIMER_RESOLUTION / 2;
         path.baseRttNanos = Math.min(path.baseRttNanos, rttNanos);
+        path.minimaNanos[0] = Math.min(path.minimaNanos[0], rttNanos);
         // A queue delays consecutive frames, and jitter mostly does not.
         long filteredRttNanos = Math.min(rttNanos, path.previousRttNanos);
         path.previousRttNanos = rttNanos;
@@ -180,7 +183,6 @@ public final class CongestionWindow<P> {
             windowBytes = INITIAL_FRAME_COUNT * frameBytes;
             slowStartLimitBytes = MAX_BYTES;
         }
-        // Senders whose clocks agree probe together, so that none takes another's queue for distance.
         if (nowNanos < nextProbeNanos) {
             return;
         }
@@ -198,7 +200,10 @@ public final class CongestionWindow<P> {
             windowBytes = Math.max(windowBytes / 2 / 2, frameBytes);
             paths.keySet().retainAll(busyPaths.keySet());
             for (Path path : paths.values()) {
-                path.baseRttNanos = Long.MAX_VALUE;
+                // The other senders may keep the queue full during this probe, so the earlier minima still count.
+                path.baseRttNanos = Math.min(path.minimaNanos[0], path.minimaNanos[1]);
+                path.minimaNanos[1] = path.minimaNanos[0];
+                path.minimaNanos[0] = Long.MAX_VALUE;
                 path.previousRttNanos = Long.MAX_VALUE;
             }
         }

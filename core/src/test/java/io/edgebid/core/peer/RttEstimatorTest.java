@@ -62,6 +62,17 @@ class RttEstimatorTest {
     }
 
     @Test
+    void lowerBoundFallsAsSoonAsADelayHasEnded() {
+        addProbes(16, 310);
+        addProbes(1, 10);
+        assertThat(estimator.getLowerBoundNanos()).isEqualTo(fromMillis(310));
+
+        addProbes(1, 10);
+
+        assertThat(estimator.getLowerBoundNanos()).isEqualTo(fromMillis(10));
+    }
+
+    @Test
     void followsALinkThatChanges() {
         addProbes(16, 10);
         addProbes(16, 80);

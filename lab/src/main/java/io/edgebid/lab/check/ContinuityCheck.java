@@ -1,6 +1,7 @@
 package io.edgebid.lab.check;
 
 import io.edgebid.core.model.Site;
+import io.edgebid.core.model.Timing;
 import io.edgebid.lab.check.SiteOutages.MachineOutage;
 import io.edgebid.lab.recorder.ExecutionLine.Reason;
 import io.edgebid.lab.scenario.WorkloadEvent.Submit;
@@ -13,8 +14,15 @@ import java.util.stream.Stream;
  * its host is cut off from its origin.
  */
 public record ContinuityCheck(RunIndex run, Consumer<Violation> violations) {
-    public static final long MAX_RETURN_US = 6_000_000;
+    private static final long MAX_RETURN_US = 6_000_000;
     private static final int TOLERATED_COUNT = 2;
+
+    /** The origin waits out a longer {@code disconnect_timeout_s} on a clock that may be slow. */
+    public static long computeMaxReturnUs(Site origin) {
+        return MAX_RETURN_US
+                + Timing.toMicros(
+                        Timing.addDrift(Timing.addDrift(origin.policy().computeLeaseExtensionNanos())));
+    }
 
     void checkRun() {
         for (TaskTimeline task : run.getTasks()) {
@@ -60,8 +68,9 @@ public record ContinuityCheck(RunIndex run, Consumer<Violation> violations) {
     }
 
     private void checkReturn(TaskTimeline task, Submit submit, Execution hosted, Outage cut) {
-        Interval window = new Interval(cut.appliedUs(), cut.appliedUs() + MAX_RETURN_US + run.getClockErrorUs());
         Site origin = run.getDirectory().getSite(submit.site());
+        Interval window =
+                new Interval(cut.appliedUs(), cut.appliedUs() + computeMaxReturnUs(origin) + run.getClockErrorUs());
         if (new Interval(hosted.startUs(), hosted.endUs()).contains(window.startUs())
                 && window.endUs() < Math.min(cut.endUs(), run.getEndUs())
                 && task.executions().stream()
@@ -75,7 +84,7 @@ public record ContinuityCheck(RunIndex run, Consumer<Violation> violations) {
                     window.endUs(),
                     origin.id(),
                     task.id(),
-                    "has not started again 6 s after its host " + hosted.site()
+                    "has not started again in time after its host " + hosted.site()
                             + " was cut off, although its origin has room"));
         }
     }

@@ -115,7 +115,8 @@ public record City(@Nullable String name, List<CitySite> sites, List<CityLink> l
             @Nullable Double cacheFraction,
             @Nullable List<ModelHint> warmModels,
             @Nullable List<String> servedOrigins,
-            @Nullable Map<String, Double> originFractions) {
+            @Nullable Map<String, Double> originFractions,
+            @Nullable Double disconnectTimeoutS) {
         // A site id becomes a file name in the run record.
         private static final Pattern ID_PATTERN = Pattern.compile("(?!\\.)[^/\\\\\\p{Cntrl}]{1,64}");
 
@@ -149,7 +150,8 @@ public record City(@Nullable String name, List<CitySite> sites, List<CityLink> l
                     cacheFraction,
                     warmModels,
                     servedOrigins,
-                    originFractions);
+                    originFractions,
+                    disconnectTimeoutS);
         }
 
         public static CitySite of(String id, @Nullable String district, int uplinkMbps, List<MachineGroup> machines) {
@@ -197,7 +199,8 @@ public record City(@Nullable String name, List<CitySite> sites, List<CityLink> l
                     policy.cacheFraction(),
                     policy.warmModels(),
                     policy.servedOrigins(),
-                    policy.originFractions());
+                    policy.originFractions(),
+                    policy.disconnectTimeoutS());
         }
 
         public CitySite withPolicy(SitePolicy policy) {
@@ -253,7 +256,8 @@ public record City(@Nullable String name, List<CitySite> sites, List<CityLink> l
                     cacheFraction,
                     warmModels,
                     servedOrigins,
-                    originFractions);
+                    originFractions,
+                    disconnectTimeoutS);
         }
 
         public Site toSite(int processCount) {

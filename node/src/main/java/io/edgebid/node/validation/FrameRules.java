@@ -95,6 +95,7 @@ final class FrameRules {
             entry(".latency_limit_ms", new Range(0, ApiLimits.MAX_LATENCY_LIMIT_MS)),
             entry(".max_preparation_nanos", new Range(0, Cutovers.MAX_PREPARATION, true)),
             entry(".restore_ms", new Range(0, 1_000L * ApiLimits.MAX_PREPARATION_S, true)),
+            entry("extension_nanos", new Range(0, Timing.RETENTION)),
             entry(".age_nanos", new Range(0, Timing.RETENTION)),
             entry("BlobReference.size", new Range(0, Checkpoints.MAX_STATE_BYTES)),
             entry(".shed_task_count", new Range(0, ApiLimits.MAX_SHED_TASK_COUNT)),

@@ -2,15 +2,18 @@ package io.edgebid.node.replication;
 
 import static io.edgebid.node.replication.SimulatedSite.MILLISECOND;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 
 import io.edgebid.api.RecoveryLoss;
 import io.edgebid.core.model.Formats;
 import io.edgebid.core.model.GroupEpochs;
 import io.edgebid.lab.disk.MemoryDisk;
 import io.edgebid.node.proto.LogSource;
+import io.edgebid.node.proto.ReplicationMessage;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -295,6 +298,60 @@ class SixVotersTest {
             site.runUntil(10_000, site::hasAllVoters);
             assertNothingLost(ENTRY_COUNT + 1);
         }
+    }
+
+    /** The old voters' disks are from the moment of the plan, and so lack what the new group has committed. */
+    @Test
+    void recoveryAfterAPlannedResizeWaitsForAQuorumOfTheNewVoters() {
+        startSite(4, 0, GroupSize.SIX);
+        site.nodes.forEach(node -> node.syncNanos = 5 * MILLISECOND);
+        site.replaceSite(SimulatedSite.createSite(6, 0));
+        site.runUntil(1000, () -> site.findLeader().isEmpty());
+        List<MemoryDisk> oldDisks =
+                site.nodes.stream().limit(3).map(node -> node.disk.copyFiles()).toList();
+        site.commitEntries(1, 0);
+        site.nodes.forEach(SimulatedNode::crash);
+        site.runFor(100);
+
+        IntStream.range(0, 3).forEach(node -> site.restartNode(node, oldDisks.get(node)));
+        assertThat(listFoundedGroups(() -> site.runFor(10_000))).isEmpty();
+        IntStream.range(3, 6).forEach(site::restartNode);
+
+        assertNothingLost(ENTRY_COUNT + 1);
+    }
+
+    /** Node 3 could come back without its fence, and commit in an older group. */
+    @Test
+    void founderDoesNotCountAnAcceptorThatHasFailedSince() {
+        startSite(6, 0, GroupSize.SIX);
+        site.nodes.forEach(SimulatedNode::crash);
+        IntStream.range(0, 4).forEach(site::restartNode);
+        site.runFor(300);
+        site.nodes.get(2).syncNanos = 100 * MILLISECOND;
+        long syncCount = site.syncCount;
+
+        assertThat(listFoundedGroups(() -> {
+                    site.runUntil(2000, () -> site.syncCount > syncCount);
+                    site.runFor(20);
+                    site.nodes.get(3).crash();
+                    site.runFor(5000);
+                }))
+                .isEmpty();
+    }
+
+    /** Lists the epochs of the groups whose Raft packets are delivered during {@code action}. */
+    private List<Long> listFoundedGroups(Runnable action) {
+        List<Long> epochs = new ArrayList<>();
+        site.messageMutator = bytes -> {
+            ReplicationMessage message = assertDoesNotThrow(() -> ReplicationMessage.parseFrom(bytes));
+            if (message.hasRaft()) {
+                epochs.add(message.getRaft().getGroup().getEpoch());
+            }
+            return bytes;
+        };
+        action.run();
+        site.messageMutator = UnaryOperator.identity();
+        return epochs;
     }
 
     @Test

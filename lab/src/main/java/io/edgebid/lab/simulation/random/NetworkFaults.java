@@ -96,7 +96,8 @@ final class NetworkFaults implements SimulationListener {
         if (violation.rule() != Rule.RETURN_OVERDUE) {
             return false;
         }
-        long cutUs = violation.timeUs() - ContinuityCheck.MAX_RETURN_US;
+        long cutUs = violation.timeUs()
+                - ContinuityCheck.computeMaxReturnUs(city.getDirectory().getSite(violation.site()));
         String host = new RunIndex(record)
                 .getTask(requireNonNull(violation.task()))
                 .findExecutionBefore(cutUs + 1)

@@ -64,6 +64,9 @@ public record RandomRun(
     /** One of this many seeds has {@link RandomHardware}. It is odd, since its tasks declare their own states. */
     private static final int HARDWARE_PERIOD = 8;
 
+    /** In one of this many seeds, sites have a {@code disconnect_timeout_s}. */
+    private static final int DISCONNECT_TIMEOUT_PERIOD = 9;
+
     /** In these seeds most sites list their devices. */
     private static final int DEVICE_PERIOD = 5;
 
@@ -101,6 +104,9 @@ public record RandomRun(
         boolean hasDevices = seed % DEVICE_PERIOD == 0;
         boolean hasHardware = Math.floorMod(seed, HARDWARE_PERIOD) == 5;
         Scenario plainScenario = RandomScenario.generateScenario(random.split(), durationMs, hasDevices);
+        if (Math.floorMod(seed, DISCONNECT_TIMEOUT_PERIOD) == 4) {
+            plainScenario = RandomScenario.addDisconnectTimeouts(plainScenario, new SplittableRandom(-seed));
+        }
         Scenario scenario =
                 hasHardware ? new RandomHardware(random.split()).extendScenario(plainScenario) : plainScenario;
         SimulationSettings settings = drawSettings(random);

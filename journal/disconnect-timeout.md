@@ -1,0 +1,41 @@
+# Bad backhaul
+
+## Problem
+
+Release 0.5.0, on 34 real processes in nine sites and three districts:
+
+| Fault | Cost | Cause |
+|---|---|---|
+| Cuts of 3 s at an origin | 57 of its 70 remote cameras restarted | One fixed lease of 4 s |
+| A district loses its backhaul | Other origins' chats there ran nowhere for 27 s | Most of their witnesses were in that district |
+| A full origin is cut off | 15 of its cameras waited over 10 s | Its stopped guests kept their slots for 10 s |
+| 300 ms more on every path, for 8 s | 137 of 161 remote tasks moved, 73 of them to another host | The estimate of a link outlasted the delay |
+
+## A longer lease
+
+Every wait for a lease that may have been forgotten was a fixed 4 s, so a longer lease alone would run a task twice.
+
+| Option | Verdict |
+|---|---|
+| Every grant is longer, also a witness's | A witness's new leader would have to wait for the city's maximum, and a host would have to store the length and acknowledge a lower one |
+| A constant maximum for every such wait | Each restore would take 5 minutes, also in a city that never sets the key |
+| **Only the origin's own grants are longer** | Witnesses and hosts store nothing. The last grant before a cut is the origin's, unless the origin is down too |
+
+That leaves two parties that can forget a long grant:
+
+- **The origin's next leader,** whose directory may have a lower value. The ledger has a bound, which is raised before the first longer grant, and lowered once a term has outlasted it.
+- **A restored origin,** whose backup may predate the setting. Every site's ledger has the highest value of any site in its directory, and lowers it only after ten minutes. Replies to the restored site carry it.
+  If that site reaches no other, it relies on its own files, as it does for the list of sites.
+
+The value belongs to a site. One for each task would need a lease id for each value, since an origin ends all of a host's tasks with one revocation.
+
+## Witnesses
+
+The old order avoided the origin's district first, and treated the host's like that of another witness. With three districts, it often put two witnesses beside the host.
+The order now first keeps a majority outside the host's district, then outside the origin's. With three districts all three share the third: its outage alone harms neither party, and no spread survives more.
+A lease's witnesses are reconsidered every 10 s, which also repairs those of release 0.5.0.
+
+## Flaps
+
+A site counts as flapping for a minute after it left a request unanswered for 1 s and sent nothing for 2 s. An overloaded site still sends something. A cut of the origin itself counts against nobody.
+The first version took any second without an envelope for such a cut, which an idle city of three sites always has.
