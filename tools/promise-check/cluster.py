@@ -153,6 +153,8 @@ class Cluster:
 
     @contextlib.contextmanager
     def apply_link_fault(self, kind, *faults):
+        # Release 0.5.0 rejects the key "slowdowns".
+        self.link_faults.setdefault(kind, [])
         self._update_link_faults(self.link_faults[kind].append, faults)
         try:
             yield

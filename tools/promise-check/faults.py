@@ -26,12 +26,14 @@ UNSTABLE_FAULTS = [
     *((action, "leader", None, True) for action in ("pause", "isolate")),
     *(("partition", target, None, True) for target in ("site", "one_way", "pair")),
     ("slow_link", "site", None), ("slow_link", "pair", None), ("reload", "site", None), ("reload", "site", None)]
+DISK_FAULTS = [("slow_disk", "leader", None), ("slow_disk", "follower", None)]
 PROFILES = {"none": [], "machine": MACHINE_FAULTS, "site": SITE_FAULTS, "all": MACHINE_FAULTS + SITE_FAULTS,
-            "shutdown": SHUTDOWN_FAULTS, "unstable": UNSTABLE_FAULTS}
+            "shutdown": SHUTDOWN_FAULTS, "unstable": UNSTABLE_FAULTS, "disk": DISK_FAULTS}
 DURATIONS_S = (0.2, 1, 2.5, 3.5, 5, 8)
 # An intermittent fault alternates at intervals around the leader timeout of 300 ms.
 INTERVAL_RANGE_S = (0.05, 0.6)
 SLOW_RTTS_MS = (75, 160)
+SLOW_SYNCS_MS = (40, 300, 2500)
 SIGNALS = {"kill": signal.SIGKILL, "terminate": signal.SIGTERM, "pause": signal.SIGSTOP}
 RECOVERY_TIMEOUT_S = 25
 LATE_RECOVERY_TIMEOUT_S = 90
@@ -142,6 +144,10 @@ class FaultInjector:
             fault["rtt_ms"] = self.random.choice(SLOW_RTTS_MS)
             return self.cluster.apply_link_fault("changed_links", *(
                 {"from": site, "to": other, "rtt_ms": fault["rtt_ms"], "jitter_ms": 0} for other in fault["others"]))
+        if action == "slow_disk":
+            fault["sync_ms"] = self.random.choice(SLOW_SYNCS_MS)
+            return self.cluster.apply_link_fault("slowdowns", *(
+                {"node": {"site": site, "index": node.index}, "sync_ms": fault["sync_ms"], "processor_fraction": 1} for node in nodes))
         if action == "reload":
             return contextlib.nullcontext(self.cluster.change_files(site))
         return apply_process_fault(action, fault["target"], fault["disk"], nodes)

@@ -88,7 +88,7 @@ def compute_stop_deadline_us(record, call, host):
             is_lasting = is_relevant = record.separates_sites(fault, origin, host)
         else:
             is_relevant = fault["site"] in (origin, host) and (fault["nodes"] or fault["action"] == "reload")
-            is_lasting = fault["intermittent"] or len(fault["nodes"]) > 1
+            is_lasting = fault["intermittent"] or record.ends_quorum(fault)
         if is_relevant:
             # Applying a link fault takes 0.2 s for each paused node that is tried first.
             applied_us = fault.get("in_force_us", [fault["start_us"]])[0]

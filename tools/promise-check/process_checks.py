@@ -90,14 +90,14 @@ def check_state_loss(checker, run, earlier, later):
         outage_us = sum(min(fault["end_us"], earlier["end_us"]) - max(fault["start_us"], start_us)
                         for fault in overlapping
                         if record.separates_sites(fault, later["origin"], run.site)
-                        or fault["site"] == later["origin"] != run.site and len(fault["nodes"]) > 1)
+                        or fault["site"] == later["origin"] != run.site and record.ends_quorum(fault))
         checker.require(lost_us <= MAX_CRASH_LOSS_US, "process.crash_loss", f"lost_us={lost_us}", earlier, later, run, faults,
                         excuse=was_recovered and not was_relayed and lost_us - outage_us <= MAX_CRASH_LOSS_US
                         and "the lost host could not reach the origin")
 
 
 def may_lose_report(record, fault, run, origin):
-    """Returns whether the fault can keep the last checkpoint of run from its site's log or from its origin. SIGTERM to one node cannot."""
+    """Returns whether the fault can keep the last checkpoint of run from its site's log or from its origin. SIGTERM to one node or its slow disk cannot."""
     if fault["action"] == "partition":
         return record.separates_sites(fault, origin, run.site)
-    return fault["site"] == run.site and (len(fault["nodes"]) > 1 or run.machine in fault["machines"] and fault["action"] != "terminate")
+    return fault["site"] == run.site and (record.ends_quorum(fault) or run.machine in fault["machines"] and fault["action"] not in ("terminate", "slow_disk"))

@@ -9,13 +9,18 @@ import sys
 from bench_checks import BenchRecord
 from damage import check_damages
 from faults import PROFILES
+from gateway_cases import GATEWAY_CASES, GatewayChecker
 from interface_checks import check_interface
 from operator_checks import check_operations
 from records import Findings
 from session import run_session
 from session_checks import SessionRecord
-from status_cases import CASES, check_cases
+from stateful_cases import REPAIR_CASES, ROLLOUT_CASES, RepairChecker, RolloutChecker
+from status_cases import CASES, CaseChecker, check_cases
 from workloads import WORKLOADS
+
+CLASSES_BY_CASE = {name: checker_class for names, checker_class in (
+    (CASES, CaseChecker), (REPAIR_CASES, RepairChecker), (ROLLOUT_CASES, RolloutChecker), (GATEWAY_CASES, GatewayChecker)) for name in names}
 
 
 def parse_options():
@@ -32,7 +37,7 @@ def parse_options():
         command.add_argument("--examples", type=int, default=3, help="examples printed per rule")
         if name in ("record", "damage"):
             command.add_argument("--scenario", type=pathlib.Path, help="the scenario of a bench run")
-    commands.choices["statuses"].add_argument("--case", choices=CASES, action="append", help="default: all")
+    commands.choices["statuses"].add_argument("--case", choices=CLASSES_BY_CASE, action="append", help="default: all")
     live = commands.choices["live"]
     live.add_argument("--faults", choices=PROFILES, default="all")
     live.add_argument("--workload", choices=WORKLOADS, default="requests")
@@ -41,6 +46,7 @@ def parse_options():
                       help="start the city with DIRECTORY/bin/edgebid, and replace one node at a time with this build")
     live.add_argument("--stop-timeout-ms", type=int, help="of task processes; default: the node's")
     live.add_argument("--weights-mib", type=int, default=0, help="of each model server; default: %(default)s")
+    live.add_argument("--sync-ms", type=float, help="the median time of a sync on every disk; default: the host's")
     for name, default in (("seed", 1), ("sites", 7), ("processes-per-site", 3), ("duration-s", 45), ("rate", 100),
                           ("concurrent-faults", 3)):
         live.add_argument(f"--{name}", type=int, default=default, help="default: %(default)s")
@@ -64,7 +70,7 @@ def main():
     elif options.command == "operations":
         check_operations(findings, options.directory)
     elif options.command == "statuses":
-        check_cases(findings, options.directory, options.case or CASES)
+        check_cases(findings, options.directory, {name: CLASSES_BY_CASE[name] for name in options.case or CLASSES_BY_CASE})
     elif options.command == "live":
         run_session(options)
         SessionRecord(options.directory).run_checks(findings)

@@ -33,6 +33,10 @@ def count_voters(process_count):
     return 3 if process_count < 5 else min(process_count, 6)
 
 
+def count_tolerated_failures(process_count):
+    return 1 if process_count < 5 else 2
+
+
 def group_by(rows, get_key):
     groups = collections.defaultdict(list)
     for row in rows:

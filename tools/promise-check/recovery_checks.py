@@ -19,7 +19,7 @@ def check_recoveries(checker, commits):
     for task_id, task in checker.tasks.items():
         for earlier, later in itertools.pairwise(checker.executions[task_id]):
             for fault in checker.record.find_faults(earlier.end_us, earlier.end_us + SECOND_US // 4, earlier.site):
-                if name := classify_loss(task, earlier, fault):
+                if name := classify_loss(checker.record, task, earlier, fault):
                     elapsed_us, limit_us = later.start_us - fault["start_us"], LIMITS_S[name] * SECOND_US
                     limit_us += checker.get_stop_duration_us(task_id) if name == "shutdown" else 0
                     recoveries_ms[name].append(elapsed_us / 1000)
@@ -44,9 +44,9 @@ def check_failovers(checker):
     checker.findings.figures["failover_read_ms"] = compute_percentiles(waits_ms)
 
 
-def classify_loss(task, run, fault):
+def classify_loss(record, task, run, fault):
     """Returns the key in LIMITS_S for a run that fault stopped, or None if no time is promised."""
-    if len(fault["nodes"]) != 1:
+    if not fault["nodes"] or record.ends_quorum(fault):
         return "host_site_loss" if run.stop_reason is None and run.site != task["site"] else None
     if (run.stop_reason, fault["action"]) == ("shutdown", "terminate") and run.machine in fault["machines"]:
         return "shutdown" if run.start_us < fault["start_us"] else None

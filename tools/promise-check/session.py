@@ -80,6 +80,8 @@ def run_session(options):
     directory.mkdir(parents=True)
     driver_class = WORKLOADS[options.workload]
     city = generate_city(random.Random(options.seed), options.sites, driver_class.has_policies)
+    for site in city["sites"] if options.sync_ms else ():
+        site["disk"] = {"sync_p50_ms": options.sync_ms, "sync_p99_ms": 3 * options.sync_ms}
     (directory / "city.json").write_text(json.dumps(city))
     models = create_model_settings(options)
     stop_timeout_ms = (options.stop_timeout_ms or DEFAULT_STOP_TIMEOUT_MS) if models else 0
@@ -91,6 +93,9 @@ def run_session(options):
         driver = driver_class(cluster, random.Random(f"load-{options.seed}"), consumer_port)
         if options.executor == "server":
             driver.long_behaviors = server.BEHAVIORS
+        if options.upgrade_from:
+            # Release 0.5.0 has no control socket.
+            driver.long_behaviors = [behavior for behavior in driver.long_behaviors if not behavior.endswith("socket")]
         stack.enter_context(follow_events(cluster, directory))
         injector = FaultInjector(cluster, random.Random(f"faults-{options.seed}"), options.faults)
         stopped = threading.Event()

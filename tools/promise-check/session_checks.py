@@ -15,7 +15,7 @@ from move_checks import check_cancels, check_delayed_answer, check_move_completi
 from policy_checks import check_policies
 from process_checks import check_processes
 from records import (ANSWER_DEADLINE_US, HOLD_LIMIT_US, SECOND_US, build_executions, compute_percentiles,
-                     group_by, read_directory, read_json_lines)
+                     count_tolerated_failures, group_by, read_directory, read_json_lines)
 from recovery_checks import check_failovers, check_recoveries
 from status_checks import check_statuses
 from task import FINAL_COUNT, MAX_INLINE_BYTES, STATE_SIZES, get_stop_duration_s
@@ -77,6 +77,7 @@ class SessionRecord:
             qualify_names(row, row["site"])
         qualify_names([self.reports, self.execution_files, self.replicas])
         self.logs = {path: path.read_text(errors="replace") for path in directory.glob("cluster/nodes/*/*.log")}
+        self.process_counts = collections.Counter(node["site"] for node in json.loads((directory / "cluster/cluster.json").read_text())["nodes"])
         self.token = (directory / "cluster/api-token").read_text().strip()
         self.ledgers = {site: [min(copies[index], key=lambda line: line["time_us"]) for index in sorted(copies)]
                         for site, copies in self.replicas.items()}
@@ -109,8 +110,13 @@ class SessionRecord:
                              for machine in fault["machines"]]
         return not upgrades or len(upgraded_machines) == len(self.city.machines[site])
 
+    def ends_quorum(self, fault):
+        # A site has three voters until its last node is upgraded.
+        process_count = self.process_counts[fault["site"]] if self.is_upgraded(fault["site"], fault["start_us"]) else 3
+        return len(fault["nodes"]) > count_tolerated_failures(process_count)
+
     def lacked_quorum(self, site, start_us, end_us):
-        return any(len(fault["nodes"]) > 1 for fault in self.find_faults(start_us, end_us, site))
+        return any(map(self.ends_quorum, self.find_faults(start_us, end_us, site)))
 
     def was_paused(self, site, start_us, end_us):
         return any(fault["action"] == "pause" for fault in self.find_faults(start_us, end_us, site))
@@ -213,7 +219,7 @@ class SessionChecker:
         intervals += [(parse_time_us(event) - event["move"]["decision_ms"] * 1000, parse_time_us(event) + SECOND_US // 4)
                       for event in self.events[line["task"]] if "move" in event]
         for fault in self.record.find_faults(line["time_us"], line["time_us"], site):
-            if len(fault["nodes"]) > 1:
+            if self.record.ends_quorum(fault):
                 lost_us = fault["in_force_us"][0]
                 # A leader that the fault spares keeps appending until it times out, and later commits those entries itself.
                 is_leader_spared = self.record.find_first_applier(site, line) not in (None, *fault["nodes"])
@@ -363,8 +369,16 @@ class SessionChecker:
                 is_prepared = any((decision["answer"].get("delay"), decision["answer"].get("site")) == ("preparing", later.site)
                                   and earlier.start_us <= decision["answered_us"] and decision["sent_us"] <= later.start_us
                                   for decision in self.decisions[task_id])
-                self.require(earlier.site == later.site or faults or is_automatic or is_prepared, "P4.unacknowledged_move", earlier, later,
+                self.require(earlier.site == later.site or faults or is_automatic or is_prepared or self._completes_delayed_move(later),
+                             "P4.unacknowledged_move", earlier, later,
                              excuse=self._was_renegotiated(earlier, later) and "a refused request had dropped the acknowledged winner")
+
+    def _completes_delayed_move(self, run):
+        """Returns whether run is the task's first execution at the site that an answer with `delay: fault` named."""
+        return any((decision["answer"].get("delay"), decision["answer"].get("site")) == ("fault", run.site)
+                   and run is next((other for other in self.executions[run.task]
+                                    if other.site == run.site and other.start_us >= decision["sent_us"]), None)
+                   for decision in self.decisions[run.task])
 
     def _was_renegotiated(self, earlier, later):
         events = [event for event in self.events[later.task] if earlier.start_us <= parse_time_us(event) <= later.start_us]

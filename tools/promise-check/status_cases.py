@@ -11,8 +11,9 @@ import time
 from cluster import start_cluster, wait_until
 from event_checks import parse_time_us
 from interface_checks import TASK, run_command
-from records import SECOND_US, build_executions, read_clock_us, read_directory
+from records import SECOND_US, build_executions, group_by, read_clock_us, read_directory, read_json_lines
 from session import start_consumer
+from task import get_name
 
 ORIGIN, HOST, WITNESS = "site-0", "site-1", "site-2"
 SLOT_COUNT = 4
@@ -23,6 +24,8 @@ WATERMARKS = {"high_watermark": 0.7, "low_watermark": 0.5, "move_cooldown_s": 8}
 
 
 class CaseChecker:
+    settings_by_model = SETTINGS_BY_MODEL
+
     def __init__(self, findings, cluster, consumer_port):
         self.findings, self.require, self.cluster, self.consumer_port = findings, findings.require, cluster, consumer_port
         self.site_options = "--dir", cluster.directory, "--site", ORIGIN
@@ -64,6 +67,18 @@ class CaseChecker:
 
     def partition_origin(self, *others):
         return self.cluster.apply_link_fault("partitions", {"sites": [ORIGIN], "others": others, "one_way": False})
+
+    def check_reports(self, reports):
+        """Checks what the case's task processes reported, once its city has stopped."""
+        for task_reports in group_by(sorted(reports, key=lambda report: report["start_us"]), get_name).values():
+            for earlier, later in itertools.pairwise(task_reports):
+                self.require(earlier["end_us"] < later["start_us"], "P2.process_overlap", earlier, later)
+                self.require(earlier["fencing_token"] < later["fencing_token"], "P2.process_token", earlier, later)
+                self.require(later["is_checkpoint_intact"], "process.checkpoint_altered", later)
+                self.check_state_continuity(earlier, later)
+
+    def check_state_continuity(self, earlier, later):
+        """Subclasses know how much work may be lost between two reports of a task."""
 
     def check_delayed_moves(self):
         """Cuts the origin off for 30 s during 60 offloads."""
@@ -439,14 +454,14 @@ CASES = ("delayed_moves", "unreachable_host", "late_completion", "unhealthy_proc
          "drain", "site_drain", "refusal_reasons", "cooldown", "shedding", "priority", "remote_priority", "stored_refusals",
          "ended_tasks", "return_to_origin", "two_failures")
 WATERMARK_CASES = ("broken_site", "cooldown", "shedding")
-MACHINE_COUNTS = {("two_failures", ORIGIN): 5}
+MACHINE_COUNTS = {("two_failures", ORIGIN): 5, ("lost_voters", ORIGIN): 8, ("former_voter", ORIGIN): 8, ("power_cut", ORIGIN): 8}
 STOP_TIMEOUTS_MS = {"late_completion": 500, "unhealthy_processes": 500}
 # They would start thousands of processes.
 SIMULATED_CASES = ("stored_refusals", "ended_tasks")
 
 
-def check_cases(findings, directory, names):
-    for name in names:
+def check_cases(findings, directory, classes_by_case):
+    for name, checker_class in classes_by_case.items():
         case_directory = directory / name
         case_directory.mkdir(parents=True)
         sites = [{"id": site, "district": f"district-{index}", "uplink_mbps": 1000, **(WATERMARKS if name in WATERMARK_CASES else {}),
@@ -456,6 +471,9 @@ def check_cases(findings, directory, names):
         (case_directory / "city.json").write_text(json.dumps({"name": name, "sites": sites, "links": links}))
         with contextlib.ExitStack() as stack:
             consumer_port, arguments = ((None, ()) if name in SIMULATED_CASES
-                                        else stack.enter_context(start_consumer(case_directory, SETTINGS_BY_MODEL, STOP_TIMEOUTS_MS.get(name))))
+                                        else stack.enter_context(start_consumer(case_directory, checker_class.settings_by_model, STOP_TIMEOUTS_MS.get(name))))
             cluster = stack.enter_context(start_cluster(case_directory / "city.json", case_directory / "cluster", "all", arguments))
-            getattr(CaseChecker(findings, cluster, consumer_port), f"check_{name}")()
+            checker = checker_class(findings, cluster, consumer_port)
+            getattr(checker, f"check_{name}")()
+        if consumer_port:
+            checker.check_reports(read_json_lines(case_directory / "reports.jsonl"))

@@ -4,12 +4,14 @@ Its parameters are the consumer's port and a behavior: `plain`, `ignore_sigterm`
 `exit_once` (the first execution fails), `complete` (it ends the task itself), `fork` (a descendant in another session does
 the work), `fork_ignore_sigterm`, `crash` (every execution fails), `intermittent` (they fail for 2.5 s in every 66 s), `load`
 (it is ready after 8 s), `hang` (never ready), `unreported` (it works without reporting readiness), `stop` or `close_port`
-(after 2 s of work), or a key of STATE_SIZES. It also fails on the slots that BROKEN_SLOTS_FILE lists.
+(after 2 s of work), or a key of STATE_SIZES. Those that end in `socket` report binary states on the control socket. It also
+fails on the slots that BROKEN_SLOTS_FILE lists.
 """
 
 import json
 import math
 import os
+import select
 import signal
 import socket
 import sys
@@ -23,8 +25,11 @@ MAX_INLINE_BYTES, MAX_STATE_BYTES = 4096, 2**20
 # The size in bytes of a periodic checkpoint, and of the one at a stop.
 STATE_SIZES = {"inline": (MAX_INLINE_BYTES, MAX_INLINE_BYTES), "large": (MAX_STATE_BYTES, MAX_STATE_BYTES),
                "large_slow_stop": (MAX_STATE_BYTES, MAX_STATE_BYTES), "large_at_stop": (0, MAX_STATE_BYTES),
+               "socket": (MAX_INLINE_BYTES, MAX_INLINE_BYTES), "fork_socket": (MAX_STATE_BYTES, MAX_STATE_BYTES),
                "oversized": (MAX_STATE_BYTES + 1, MAX_STATE_BYTES + 1)}
 STEPS_PER_LARGE_CHECKPOINT = 25
+# Turns ASCII into bytes that are not UTF-8, and back.
+HIGH_BIT_FLIP = bytes(value ^ 0x80 for value in range(256))
 
 
 def get_stop_duration_s(behavior):
@@ -59,6 +64,64 @@ def print_report(text):
         pass  # Exiting here would hide a process that outlives its node.
 
 
+class OutputChannel:
+    """Reports on standard output. A stop arrives as SIGTERM."""
+
+    def send_report(self, text):
+        print_report(text)
+
+    def save_state(self, state):
+        print_report("checkpoint " + state)
+
+    def is_stop_requested(self):
+        return False
+
+
+class SocketChannel:
+    """Reports on the control socket, with states in the file that it names."""
+
+    def __init__(self):
+        self.connection = socket.socket(socket.AF_UNIX)
+        self.connection.connect(os.environ["EDGEBID_SOCKET"])
+        self.input = self.connection.makefile("rb", buffering=0)
+        self.is_saving = self.is_stopping = False
+        self.send_report("subscribe")
+        self.state_path = json.loads(self.input.readline())["checkpoint_file"]
+
+    def send_report(self, text):
+        try:
+            self.connection.sendall(f"edgebid:{text}\n".encode())
+        except ConnectionError:
+            pass  # As in print_report.
+
+    def read_state(self):
+        with open(self.state_path, "rb") as file:
+            return file.read().translate(HIGH_BIT_FLIP).decode("latin-1")
+
+    def save_state(self, state):
+        while self.is_saving:
+            self._read_instruction()
+        with open(self.state_path, "wb") as file:
+            file.write(state.encode().translate(HIGH_BIT_FLIP))
+        self.is_saving = True
+        self.send_report("checkpoint_file")
+
+    def is_stop_requested(self):
+        if select.select([self.connection], [], [], 0)[0]:
+            self._read_instruction()
+        return self.is_stopping
+
+    def _read_instruction(self):
+        try:
+            line = self.input.readline()
+        except ConnectionError:
+            line = b""
+        # The task works on after its node's death, as in print_report.
+        operation = json.loads(line)["op"] if line else "saved"
+        self.is_saving &= operation != "saved"
+        self.is_stopping |= operation == "stop"
+
+
 def get_name(assignment):
     return f"{assignment['origin']}/{assignment['task']}"
 
@@ -80,6 +143,9 @@ def connect_consumer(assignment):
 
 def run_task(assignment):
     task, behavior = get_name(assignment), assignment["parameters"].split()[1]
+    channel = SocketChannel() if behavior.endswith("socket") else OutputChannel()
+    if behavior.endswith("socket"):
+        assignment["checkpoint"] = channel.read_state()
     count, time_us = restore_state(assignment)
     exit_on_broken_slot(assignment["slots"])
     exit_during_outage(behavior)
@@ -99,16 +165,16 @@ def run_task(assignment):
         os.setsid()
     consumer = connect_consumer(assignment)
     if behavior != "unreported":
-        print_report("ready")
+        channel.send_report("ready")
     periodic_size, final_size = STATE_SIZES.get(behavior, (0, 0))
-    while not stop_times or time.monotonic() < stop_times[0]:
+    while not (stop_times and time.monotonic() >= stop_times[0] or channel.is_stop_requested()):
         exit_during_outage(behavior)
         count, time_us = count + 1, time.time_ns() // 1000
         consumer.sendall(b"%d %d\n" % (time_us, count))
         if periodic_size <= MAX_INLINE_BYTES or count % STEPS_PER_LARGE_CHECKPOINT == 0:
-            print_report("checkpoint " + encode_state(task, count, time_us, periodic_size))
+            channel.save_state(encode_state(task, count, time_us, periodic_size))
         if behavior == "complete" and count >= FINAL_COUNT:
-            print_report("completed")
+            channel.send_report("completed")
         if behavior == "exit_once" and count == FINAL_COUNT and assignment["fencing_token"] <= 10001:
             sys.exit(1)
         if behavior == "stop" and count == FINAL_COUNT:
@@ -118,8 +184,8 @@ def run_task(assignment):
             time.sleep(3600)
         time.sleep(STEP_PERIOD_S)
     if final_size > MAX_INLINE_BYTES:
-        print_report("checkpoint " + encode_state(task, count, time_us, final_size))
-    print_report("stopped")
+        channel.save_state(encode_state(task, count, time_us, final_size))
+    channel.send_report("stopped")
 
 
 if __name__ == "__main__":
