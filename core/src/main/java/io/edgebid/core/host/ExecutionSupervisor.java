@@ -229,6 +229,7 @@ public final class ExecutionSupervisor {
 
     public void handleLeaseGrant(String grantor, LeaseGrant grant) {
         idleReservations.recordGrant(grantor, grant);
+        reporter.recordGrant(grantor, grant);
         if (siteLeases.handleGrant(grantor, grant)
                 && reservations.isHosting(grant.getLease().getOrigin())) {
             workers.renewAll();

@@ -10,6 +10,7 @@ import io.edgebid.core.model.WorkLimits;
 import io.edgebid.core.peer.PeerTable;
 import io.edgebid.core.peer.RttEstimator;
 import io.edgebid.core.proto.ExecutionStatus;
+import io.edgebid.core.proto.LeaseGrant;
 import io.edgebid.core.proto.PlacementPhase;
 import io.edgebid.core.proto.PlacementStatus;
 import io.edgebid.core.proto.PreparationStatus;
@@ -22,6 +23,7 @@ import java.util.List;
 import java.util.SequencedSet;
 import java.util.Set;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Tells origins about their tasks, and why one produces no results. */
 final class StatusReporter {
@@ -34,6 +36,7 @@ final class StatusReporter {
     private final RestartBackoff backoff;
     private final PeerTable peers;
     private final StateSender states;
+    private final RenewalLists renewalLists;
     private final ReservationTable reservations;
     private final Set<Integer> absentMachines = new HashSet<>();
     private final SequencedSet<Long> queuedHoldIds = new LinkedHashSet<>();
@@ -49,6 +52,7 @@ final class StatusReporter {
             PeerTable peers) {
         this.peers = peers;
         this.states = new StateSender(context, peers, siteLeases);
+        this.renewalLists = new RenewalLists(context, this::describeForRenewal, this::findSteadyProgress);
         this.context = context;
         this.workers = workers;
         this.siteLeases = siteLeases;
@@ -145,7 +149,22 @@ final class StatusReporter {
             }
         }
         states.tick(reservation -> describeWithState(reservation).build());
-        siteLeases.tick(this::describeForRenewal, this::getRttNanos);
+        renewalLists.removeObsoleteLists();
+        siteLeases.tick(renewalLists::addStatuses, this::getRttNanos);
+    }
+
+    void recordGrant(String grantor, LeaseGrant grant) {
+        if (grantor.equals(grant.getLease().getOrigin())
+                && renewalLists.recordGrant(grantor, grant.getDigestMatched())) {
+            siteLeases.advanceRenewal(grantor);
+        }
+    }
+
+    private @Nullable ExecutionProgress findSteadyProgress(Reservation reservation) {
+        return findNotReadyReason(reservation, /* started= */ true).isEmpty()
+                        && !executions.isUnobserved(reservation.getExecutionId())
+                ? executions.findProgress(reservation)
+                : null;
     }
 
     private long getRttNanos(String origin) {

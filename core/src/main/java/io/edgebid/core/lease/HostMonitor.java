@@ -38,6 +38,7 @@ final class HostMonitor {
     private long originLeaseGrantNanos;
     private long auditNanos = Timing.NEVER;
     private long queryNanos = Timing.NEVER;
+    private boolean digestMatched;
 
     HostMonitor(LeaderContext context, Peer host, LeaseExtensions extensions) {
         this.extensions = extensions;
@@ -46,6 +47,14 @@ final class HostMonitor {
         this.heardNanos = context.getStartNanos();
         this.grantNanos = context.getStartNanos();
         this.originLeaseGrantNanos = context.getStartNanos();
+    }
+
+    boolean isDigestMatched() {
+        return digestMatched;
+    }
+
+    void setDigestMatched(boolean matched) {
+        digestMatched = matched;
     }
 
     void recordContact() {

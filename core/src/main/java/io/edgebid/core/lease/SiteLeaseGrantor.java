@@ -123,6 +123,7 @@ public final class SiteLeaseGrantor {
                 .setLease(toLeaseId(generation))
                 .setStart(monitor.recordGrant())
                 .setExtensionNanos(extensions.getGrantedNanos(peers.getPeer(host)))
+                .setDigestMatched(monitor.isDigestMatched())
                 .setOriginLeaseId(
                         generation.getOriginLeaseId() != 0 && monitor.tryGrantOriginLease()
                                 ? generation.getOriginLeaseId()
@@ -156,6 +157,19 @@ public final class SiteLeaseGrantor {
             hostsAwaitingRenewal.add(host);
         }
         monitor.recordContact();
+    }
+
+    public boolean isDigestMatched(String host) {
+        HostMonitor monitor = monitorsByHost.get(host);
+        return monitor != null && monitor.isDigestMatched();
+    }
+
+    /** The host learns it with its next grant. */
+    public void setDigestMatched(String host, boolean matched) {
+        HostMonitor monitor = monitorsByHost.get(host);
+        if (monitor != null) {
+            monitor.setDigestMatched(matched);
+        }
     }
 
     /** A host whose lease is being renewed by confirms does not retry lost requests, so its replies count as contact. */

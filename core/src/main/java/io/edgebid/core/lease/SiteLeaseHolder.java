@@ -2,7 +2,6 @@ package io.edgebid.core.lease;
 
 import io.edgebid.core.leader.LeaderContext;
 import io.edgebid.core.ledger.ReservationTable;
-import io.edgebid.core.model.FrameLimits;
 import io.edgebid.core.model.Timing;
 import io.edgebid.core.proto.Confirm;
 import io.edgebid.core.proto.Generation;
@@ -10,16 +9,13 @@ import io.edgebid.core.proto.LeaseGrant;
 import io.edgebid.core.proto.LeaseId;
 import io.edgebid.core.proto.LeaseRequest;
 import io.edgebid.core.proto.LedgerRecord;
-import io.edgebid.core.proto.PlacementStatus;
-import io.edgebid.core.proto.Reservation;
 import io.edgebid.core.proto.ReservationOrBuilder;
 import io.edgebid.core.proto.SiteMessage;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Function;
+import java.util.function.BiConsumer;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -30,7 +26,7 @@ import org.jspecify.annotations.Nullable;
 public final class SiteLeaseHolder {
     /** The witnesses are asked only once a renewal is overdue by more than a failover of the origin. */
     private static final long WITNESS_AGE = Timing.fromMillis(1500);
-    /** Longer than for other messages, since each request lists every task. */
+    /** Longer than for other messages, since each retry lists every task. */
     private static final long RETRY_INTERVAL = Timing.fromMillis(250);
     /** Workers learn of a renewal with their next heartbeat, which is too late for a lease older than this. */
     private static final long URGENT_AGE = Timing.fromMillis(2500);
@@ -45,8 +41,6 @@ public final class SiteLeaseHolder {
     private static final class Renewal {
         final Map<String, Long> witnessStartNanos = new HashMap<>();
         long generationId;
-        /** Above 0 while the statuses take several requests. */
-        long listedAttemptId;
 
         long startNanos = Timing.NEVER;
         /** A later grant of a witness may end before an extended one of the origin. */
@@ -147,10 +141,10 @@ public final class SiteLeaseHolder {
     /**
      * Asks for the renewals that are due.
      *
-     * @param describe gives the status that the origin gets for each task
+     * @param addStatuses adds the statuses of an origin's tasks to its request
      * @param getRttNanos gives the round trip to an origin, or 0 if it is unknown
      */
-    public void tick(Function<Reservation, PlacementStatus> describe, ToLongFunction<String> getRttNanos) {
+    public void tick(BiConsumer<String, LeaseRequest.Builder> addStatuses, ToLongFunction<String> getRttNanos) {
         ReservationTable reservations = context.getLedger().getReservations();
         for (String origin : reservations.listHostedOrigins()) {
             Generation generation = context.getLedger().findHeldGeneration(origin);
@@ -195,9 +189,14 @@ public final class SiteLeaseHolder {
             if (age >= WITNESS_AGE) {
                 askWitnesses(generation, request);
             }
-            addStatuses(request, renewal, reservations.listHosted(origin), describe);
+            addStatuses.accept(origin, request);
             context.send(origin, SiteMessage.newBuilder().setLeaseRequest(request));
         }
+    }
+
+    /** Makes the origin's renewal due at the next tick. */
+    public void advanceRenewal(String origin) {
+        getRenewal(origin).requestNanos = Timing.NEVER;
     }
 
     private void askWitnesses(Generation generation, LeaseRequest.Builder request) {
@@ -215,25 +214,6 @@ public final class SiteLeaseHolder {
     private boolean isUrgent(long expiryNanos) {
         long remainingNanos = expiryNanos - context.getNowNanos();
         return remainingNanos > 0 && remainingNanos < Timing.SITE_LEASE - Timing.READINESS_TIMEOUT;
-    }
-
-    /** Adds as many statuses as fit in a frame, continuing where the previous request ended. */
-    private static void addStatuses(
-            LeaseRequest.Builder request,
-            Renewal renewal,
-            List<Reservation> hosted,
-            Function<Reservation, PlacementStatus> describe) {
-        List<Reservation> unlisted = hosted.stream()
-                .filter(reservation -> reservation.getAttemptId() > renewal.listedAttemptId)
-                .sorted(Comparator.comparingLong(Reservation::getAttemptId))
-                .toList();
-        List<PlacementStatus> statuses =
-                FrameLimits.takePrefix(unlisted.stream().map(describe).iterator(), FrameLimits.MAX_LIST_BYTES);
-        request.addAllStatuses(statuses).setAfterAttemptId(renewal.listedAttemptId);
-        if (statuses.size() < unlisted.size()) {
-            request.setLastAttemptId(statuses.getLast().getAttempt().getId());
-        }
-        renewal.listedAttemptId = request.getLastAttemptId();
     }
 
     /** Durable, so that a later leader finds the witnesses without the origin, and never asks replaced ones. */

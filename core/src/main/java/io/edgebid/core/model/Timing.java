@@ -35,7 +35,7 @@ public final class Timing {
     /** Survives an outage of 2 s that begins when a renewal is due. */
     public static final long SITE_LEASE = fromMillis(4000);
 
-    /** A renewal lists every task, so it is rare. Sites that share a lease hear each other this often. */
+    /** A renewal may list every task, so it is rare. Sites that share a lease hear each other this often. */
     public static final long SITE_LEASE_RENEWAL_INTERVAL = fromMillis(1000);
 
     /**

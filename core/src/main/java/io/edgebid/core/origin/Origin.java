@@ -6,6 +6,7 @@ import io.edgebid.core.lease.WorkerLeases;
 import io.edgebid.core.ledger.ReservationTable;
 import io.edgebid.core.ledger.TaskTable;
 import io.edgebid.core.model.Cutovers;
+import io.edgebid.core.model.ExecutionDigests;
 import io.edgebid.core.model.Timing;
 import io.edgebid.core.move.Goal;
 import io.edgebid.core.move.Input;
@@ -310,6 +311,16 @@ public final class Origin implements SiteLeaseGrantor.Listener {
         Set<Long> listedAttemptIds = new HashSet<>();
         request.getStatusesList()
                 .forEach(status -> listedAttemptIds.add(status.getAttempt().getId()));
+        if (request.hasOmittedDigest()) {
+            // A new leader needs one whole list, for what its ledger does not store.
+            leases.setDigestMatched(
+                    host,
+                    leases.isDigestMatched(host) && matchesDigest(host, listedAttemptIds, request.getOmittedDigest()));
+            return;
+        }
+        if (!listedAttemptIds.isEmpty()) {
+            leases.setDigestMatched(host, true);
+        }
         for (TaskRecord task : tasks.listPlacedAt(host)) {
             long attemptId = task.getPlacement().getAttemptId();
             boolean inRange = attemptId > request.getAfterAttemptId()
@@ -318,6 +329,26 @@ public final class Origin implements SiteLeaseGrantor.Listener {
                 driver.reconcile(task, new Input.Unlisted());
             }
         }
+    }
+
+    /** Returns whether the confirmed tasks that a renewal omits are all ready, and are those that its host has omitted. */
+    private boolean matchesDigest(String host, Set<Long> listedAttemptIds, long omittedDigest) {
+        long digest = 0;
+        for (TaskRecord task : tasks.listPlacedAt(host)) {
+            Placement placement = task.getPlacement();
+            if (placement.getConfirmed() && !listedAttemptIds.contains(placement.getAttemptId())) {
+                if (!placement.getReady()) {
+                    return false;
+                }
+                digest += ExecutionDigests.computeHash(
+                        placement.getAttemptId(),
+                        placement.getFencingToken(),
+                        Math.max(
+                                placement.getRunningTimeMs(),
+                                task.getCheckpoint().getElapsedMs()));
+            }
+        }
+        return digest == omittedDigest;
     }
 
     /**

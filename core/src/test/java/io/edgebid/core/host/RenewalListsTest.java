@@ -1,9 +1,10 @@
-package io.edgebid.core.lease;
+package io.edgebid.core.host;
 
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.edgebid.core.leader.LeaderContext;
+import io.edgebid.core.lease.SiteLeaseHolder;
 import io.edgebid.core.ledger.Ledger;
 import io.edgebid.core.ledger.ReservationTable;
 import io.edgebid.core.model.Directory;
@@ -30,7 +31,7 @@ import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
-class SiteLeaseHolderTest {
+class RenewalListsTest {
     private static final Site HOST = new Site("host", "", 100, List.of(new Machine(0, 4, 1000)));
     private static final Site ORIGIN = new Site("origin", "", 100, List.of(new Machine(0, 4, 1000)));
 
@@ -53,14 +54,16 @@ class SiteLeaseHolderTest {
                 .map(Reservation::getAttemptId)
                 .toList();
         SiteLeaseHolder holder = new SiteLeaseHolder(context);
+        RenewalLists lists = new RenewalLists(
+                context,
+                reservation -> PlacementStatus.newBuilder()
+                        .setAttempt(ReservationTable.toAttempt(reservation))
+                        .setEndpoint("e".repeat(2000))
+                        .build(),
+                _ -> null);
         for (int second = 0; second < 4; second++) {
             context.setTime(Timing.fromMillis(1000.0 * second));
-            holder.tick(
-                    reservation -> PlacementStatus.newBuilder()
-                            .setAttempt(ReservationTable.toAttempt(reservation))
-                            .setEndpoint("e".repeat(2000))
-                            .build(),
-                    _ -> 0);
+            holder.tick(lists::addStatuses, _ -> 0);
         }
 
         List<SiteEnvelope> envelopes = takeEnvelopes();
