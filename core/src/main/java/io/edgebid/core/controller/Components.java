@@ -133,7 +133,7 @@ final class Components {
         evictions = new Evictions(context, peers, scheduler, supervisor);
         shedder = new Shedder(context, capacity, origin, evictions, supervisor);
         loadShedder = new LoadShedder(context, models, evictions, supervisor);
-        reclaimer = new CapacityReclaimer(context, capacity, claims, origin, evictions);
+        reclaimer = new CapacityReclaimer(context, capacity, claims, origin, evictions, supervisor);
         returns = new ReturnPlanner(context, capacity, shedding, origin, scheduler, workers.getCapabilities());
         drainTracker = new DrainTracker(context, supervisor);
         drainer = new Drainer(context, evictions, supervisor, drainTracker, quarantines);

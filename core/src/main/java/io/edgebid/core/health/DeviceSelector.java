@@ -6,6 +6,7 @@ import io.edgebid.core.cache.ModelTable;
 import io.edgebid.core.leader.LeaderContext;
 import io.edgebid.core.lease.WorkerLeases;
 import io.edgebid.core.ledger.Capacity;
+import io.edgebid.core.ledger.CapacityProjection;
 import io.edgebid.core.ledger.DeviceUsage;
 import io.edgebid.core.ledger.ReservationTable;
 import io.edgebid.core.model.DeviceNeeds;
@@ -106,16 +107,14 @@ public final class DeviceSelector {
         return true;
     }
 
-    /** Returns the weights that the task adds to the machine's memory on these devices. */
-    public int computeAddedWeightsMib(int machine, TaskSpec spec, List<String> deviceIds) {
-        return isConstrained(machine, spec) ? createCandidate(machine, spec).computeAddedWeightsMib(deviceIds) : 0;
-    }
-
-    /** The same on the devices that it would get. Returns 0 if it fits none. */
+    /** Returns the weights that the task adds to the machine's memory on the devices that it would get, or 0 if it fits none. */
     public int computeAddedWeightsMib(int machine, TaskSpec spec) {
-        List<String> ids =
-                isConstrained(machine, spec) ? createCandidate(machine, spec).findDevices(List.of()) : null;
-        return ids == null ? 0 : computeAddedWeightsMib(machine, spec, ids);
+        if (!isConstrained(machine, spec)) {
+            return 0;
+        }
+        Candidate candidate = createCandidate(machine, spec);
+        List<String> ids = candidate.findDevices(List.of());
+        return ids == null ? 0 : candidate.computeAddedWeightsMib(ids);
     }
 
     /** Returns the slots that the task takes beyond its {@code accelerator_slots}, on the devices that it would get. */
@@ -128,7 +127,7 @@ public final class DeviceSelector {
         return ids == null ? 0 : candidate.usage.computeSlotCount(candidate.needs, ids) - spec.getAcceleratorSlots();
     }
 
-    DeviceNeeds findNeeds(int machine, TaskSpec spec) {
+    private DeviceNeeds findNeeds(int machine, TaskSpec spec) {
         return workers.getCapabilities().computeDeviceNeeds(machine, spec);
     }
 
@@ -184,14 +183,26 @@ public final class DeviceSelector {
         return ids != null && candidate.countServerTasks(ids) == 0;
     }
 
-    /** Returns whether the model's server on these devices has {@code max_tasks}. */
-    boolean isServerFull(int machine, TaskSpec spec, List<String> deviceIds) {
-        return isConstrained(machine, spec) && createCandidate(machine, spec).isServerFull(deviceIds);
-    }
-
-    /** Returns whether the measured loads on these devices allow the task. */
-    boolean fitsLoad(int machine, TaskSpec spec, List<String> deviceIds) {
-        return createCandidate(machine, spec).fitsLoad(deviceIds);
+    /** Returns the reservation that the task would get on the machine, or null if it would not fit beside {@code claimed}. */
+    @Nullable
+    Reservation planReservation(CapacityProjection projection, int machine, TaskSpec spec, Resources claimed) {
+        Resources free = projection.getFreeOnMachine(machine).minus(claimed);
+        if (free.acceleratorSlots() < spec.getAcceleratorSlots() || free.memoryMib() < spec.getMemoryMib()) {
+            return null;
+        }
+        Candidate candidate = new Candidate(
+                machine,
+                spec,
+                projection.getDeviceUsage(machine),
+                free.memoryMib(),
+                workers.getCapabilities().findModelServer(machine, spec));
+        List<String> ids = candidate.findDevices(capacity.getHealth(machine).getQuarantinedSlotsList());
+        if (ids == null) {
+            return null;
+        }
+        Reservation.Builder planned = Reservation.newBuilder().setSpec(spec).setMachine(machine);
+        candidate.assignDevices(planned, ids);
+        return Resources.getSlotCount(planned) <= free.acceleratorSlots() ? planned.build() : null;
     }
 
     /** Returns whether a task that fits the machine's totals also fits its devices and servers. */

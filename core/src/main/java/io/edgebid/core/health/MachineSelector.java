@@ -5,6 +5,7 @@ import io.edgebid.core.leader.LeaderContext;
 import io.edgebid.core.lease.WorkerLeases;
 import io.edgebid.core.ledger.Admission;
 import io.edgebid.core.ledger.Capacity;
+import io.edgebid.core.ledger.CapacityProjection;
 import io.edgebid.core.model.Formats;
 import io.edgebid.core.model.Readiness;
 import io.edgebid.core.model.Resources;
@@ -19,10 +20,10 @@ import io.edgebid.core.proto.MoveCause;
 import io.edgebid.core.proto.Reservation;
 import io.edgebid.core.proto.TaskSpec;
 import io.edgebid.core.restore.RestoreQueues;
-import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
 
 /** Finds a machine on which a task fits and can start, for admissions and for moves within the site alike. */
 public final class MachineSelector {
@@ -104,11 +105,12 @@ public final class MachineSelector {
         return reservation;
     }
 
-    /** Lists where on the machine capacity could be freed for the task. */
-    public List<RoomOption> listRoomOptions(int machine, TaskSpec spec) {
+    /** The admission check for one machine of a projection. Returns the task's reservation there, or null if it would not fit. */
+    public @Nullable Reservation planReservation(
+            CapacityProjection projection, int machine, TaskSpec spec, ResourcesByMachine claimed) {
         return canTakeTasks(machine, spec) && !capacity.getHealth(machine).getQuarantined()
-                ? new RoomOptions(context, devices).listOptions(machine, spec)
-                : List.of();
+                ? devices.planReservation(projection, machine, spec, claimed.getOnMachine(machine))
+                : null;
     }
 
     /** Returns what the task takes on the machine, with the weights of a model server that has no task there yet. */

@@ -11,6 +11,7 @@ import io.edgebid.core.lease.WorkerLeases;
 import io.edgebid.core.ledger.Admission;
 import io.edgebid.core.ledger.ReservationTable;
 import io.edgebid.core.model.Checkpoints;
+import io.edgebid.core.model.Cutovers;
 import io.edgebid.core.model.FencingToken;
 import io.edgebid.core.model.Timing;
 import io.edgebid.core.model.WorkLimits;
@@ -30,6 +31,7 @@ import io.edgebid.core.proto.WorkerReport;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntPredicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -283,22 +285,39 @@ public final class ExecutionSupervisor {
      * A call during the move returns true.
      */
     public boolean relocate(Reservation reservation, MoveCause cause) {
+        return relocate(
+                reservation, cause, context.getNowNanos() + Cutovers.getDefaultMaxPreparation(cause), _ -> true);
+    }
+
+    /** The same to an eligible machine. The task stops at {@code cutoverNanos} even if that is not prepared. */
+    public boolean relocate(Reservation reservation, MoveCause cause, long cutoverNanos, IntPredicate isEligible) {
         if (isRelocating(reservation)) {
             return true;
         }
-        if (reservation.getState() != ReservationState.RESERVATION_STATE_CONFIRMED
-                || Checkpoints.isTooLarge(reservation.getCheckpointError())) {
+        if (!canRelocate(reservation)) {
             return false;
         }
         if (reservation.getExecutionId() != 0) {
-            return relocator.startMove(reservation, cause);
+            return relocator.startMove(reservation, cause, cutoverNanos, isEligible);
         }
-        if (restarts.admitElsewhere(reservation, _ -> true) instanceof Admission.Admitted(int machine)) {
+        if (restarts.admitElsewhere(reservation, isEligible) instanceof Admission.Admitted(int machine)) {
             update(restarts.assignMachine(
                     reservation.toBuilder().setId(context.generateId()), machine, reservation.getFailures()));
             return true;
         }
         return false;
+    }
+
+    public boolean canRelocate(Reservation reservation) {
+        return reservation.getState() == ReservationState.RESERVATION_STATE_CONFIRMED
+                && !Checkpoints.isTooLarge(reservation.getCheckpointError());
+    }
+
+    /** Lists the tasks that stop by {@code cutoverNanos} to continue on another machine of this site. */
+    public List<Reservation> listRelocating(long cutoverNanos) {
+        return relocations.listSources().stream()
+                .filter(source -> relocator.stopsBy(source, cutoverNanos))
+                .toList();
     }
 
     /** Returns whether the task has capacity on another machine, for which it is being prepared or stopped. */

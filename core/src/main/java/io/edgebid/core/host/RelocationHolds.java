@@ -9,9 +9,11 @@ import io.edgebid.core.proto.ReservationState;
 import io.edgebid.core.proto.TaskSpec;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -53,6 +55,14 @@ final class RelocationHolds {
     @Nullable
     Reservation findHold(Reservation running) {
         return findHold(holdIdsByExecutionId.get(running.getExecutionId()));
+    }
+
+    List<Reservation> listSources() {
+        return holdIdsByExecutionId.keySet().stream()
+                .flatMap(executionId ->
+                        Stream.ofNullable(context.getLedger().getReservations().findByExecutionId(executionId)))
+                .filter(source -> findHold(source) != null)
+                .toList();
     }
 
     void markStopping(Reservation running) {

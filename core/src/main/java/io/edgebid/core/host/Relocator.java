@@ -9,7 +9,6 @@ import io.edgebid.core.lease.WorkerLeases;
 import io.edgebid.core.ledger.Admission;
 import io.edgebid.core.ledger.Capacity;
 import io.edgebid.core.model.Checkpoints;
-import io.edgebid.core.model.Cutovers;
 import io.edgebid.core.model.SavedState;
 import io.edgebid.core.model.Timing;
 import io.edgebid.core.move.Precopy;
@@ -22,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -80,9 +80,11 @@ final class Relocator {
     }
 
     /** Returns false, and changes nothing, if no other machine fits. */
-    boolean startMove(Reservation running, MoveCause cause) {
+    boolean startMove(Reservation running, MoveCause cause, long cutoverNanos, IntPredicate isEligible) {
         if (!(restarts.admitElsewhere(
-                        running, machine -> !failures.contains(new Failure(running.getExecutionId(), machine)))
+                        running,
+                        machine -> isEligible.test(machine)
+                                && !failures.contains(new Failure(running.getExecutionId(), machine)))
                 instanceof Admission.Admitted(int machine))) {
             return false;
         }
@@ -96,15 +98,19 @@ final class Relocator {
         if (executions.mayProduceResults(running)
                 && selector.getRestores().estimateReadiness(hold).preparationRequired()) {
             Relocation relocation = new Relocation(
-                    cause,
-                    context.getNowNanos() + Cutovers.getDefaultMaxPreparation(cause),
-                    Precopy.start(context.generateId(), SavedState.of(running.getCheckpoint())));
+                    cause, cutoverNanos, Precopy.start(context.generateId(), SavedState.of(running.getCheckpoint())));
             relocationsByExecutionId.put(running.getExecutionId(), relocation);
             preparations.prepareTask(running, holds.commitHold(hold), relocation.precopy.revision());
         } else {
             cutOver(running);
         }
         return true;
+    }
+
+    /** {@code running} has a hold on another machine. */
+    boolean stopsBy(Reservation running, long cutoverNanos) {
+        Relocation relocation = findRelocation(running);
+        return relocation == null || relocation.cutoverNanos <= cutoverNanos;
     }
 
     /** The destination has restored the latest checkpoint that it was sent, or has failed. */

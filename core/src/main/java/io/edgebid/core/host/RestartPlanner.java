@@ -7,7 +7,7 @@ import io.edgebid.core.lease.SiteLeaseHolder;
 import io.edgebid.core.lease.WorkerLeases;
 import io.edgebid.core.ledger.Admission;
 import io.edgebid.core.ledger.Capacity;
-import io.edgebid.core.ledger.FreedWeights;
+import io.edgebid.core.ledger.CapacityProjection;
 import io.edgebid.core.ledger.ReservationTable;
 import io.edgebid.core.model.FencingToken;
 import io.edgebid.core.model.ResourcesByMachine;
@@ -23,6 +23,7 @@ import io.edgebid.core.proto.ReservationState;
 import io.edgebid.core.proto.SiteMessage;
 import io.edgebid.core.proto.TaskSpec;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.function.IntPredicate;
 
@@ -153,9 +154,9 @@ final class RestartPlanner {
             return true;
         }
         Capacity capacity = context.getLedger().getCapacity();
-        FreedWeights freed = new FreedWeights(capacity);
-        freed.add(stored);
-        return addedMib - freed.getTotalMib() <= Math.max(0, capacity.getFree().memoryMib());
+        long freedMib =
+                new CapacityProjection(capacity).removeAll(List.of(stored)).getFreedWeightsMib();
+        return addedMib - freedMib <= Math.max(0, capacity.getFree().memoryMib());
     }
 
     private boolean shouldLeave(ReservationOrBuilder reservation) {

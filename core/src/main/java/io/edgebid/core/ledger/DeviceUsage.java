@@ -19,7 +19,14 @@ import java.util.function.IntPredicate;
 /** What the reservations on one machine use of its devices and its model servers. A device's index is that in its list. */
 public final class DeviceUsage {
     /** With the weights, so that each reservation releases what it took even if the model's configuration has changed. */
-    private record ServerKey(String model, List<String> deviceIds, int weightsMib) {}
+    private record ServerKey(String model, List<String> deviceIds, int weightsMib) {
+        static ServerKey of(Reservation reservation) {
+            return new ServerKey(
+                    reservation.getSpec().getModel(),
+                    List.copyOf(reservation.getDeviceIdsList()),
+                    reservation.getWeightsMib());
+        }
+    }
 
     private record ServerMemory(String model, List<String> deviceIds, int memoryMib) {}
 
@@ -143,11 +150,6 @@ public final class DeviceUsage {
         return freeSlotCount >= computeSlotCount(needs, deviceIds) && hasMemory(needs, deviceIds);
     }
 
-    /** Returns whether the task would fit these devices once all others have left. */
-    public boolean isLargeEnough(DeviceNeeds needs, List<String> deviceIds) {
-        return !needs.isSpecific() || new DeviceUsage(devices).hasRoomFor(needs, deviceIds);
-    }
-
     /** Returns the slots that the task takes on these declared devices. */
     public int computeSlotCount(DeviceNeeds needs, List<String> deviceIds) {
         int slotCount = needs.slotCount();
@@ -175,6 +177,14 @@ public final class DeviceUsage {
         return taskCountsByServer.getOrDefault(new ServerKey(server.getModel(), deviceIds, server.getWeightsMib()), 0);
     }
 
+    /** Returns the reservation's even share of its server's weights, rounded up. */
+    public long computeWeightsShareMib(Reservation reservation) {
+        return reservation.hasWeightsMib()
+                ? Math.ceilDiv(
+                        reservation.getWeightsMib(), taskCountsByServer.getOrDefault(ServerKey.of(reservation), 1))
+                : 0;
+    }
+
     /** Returns -1 for an id that is not in the list. */
     public int findIndex(String id) {
         for (int index = 0; index < devices.size(); index++) {
@@ -187,6 +197,12 @@ public final class DeviceUsage {
 
     /** Returns a copy without {@code reservation}, which this usage includes. */
     public DeviceUsage subtractReservation(Reservation reservation) {
+        DeviceUsage copy = copy();
+        copy.account(reservation, -1);
+        return copy;
+    }
+
+    DeviceUsage copy() {
         DeviceUsage copy = new DeviceUsage(devices);
         Arrays.setAll(copy.usedSlotCounts, index -> usedSlotCounts[index]);
         copy.taskCountsByServer.putAll(taskCountsByServer);
@@ -195,7 +211,6 @@ public final class DeviceUsage {
         Arrays.setAll(copy.usedMemoryMib, index -> usedMemoryMib[index]);
         copy.taskCountsByServerMemory.putAll(taskCountsByServerMemory);
         copy.weightsMib = weightsMib;
-        copy.account(reservation, -1);
         return copy;
     }
 
@@ -205,10 +220,7 @@ public final class DeviceUsage {
             accountDevices(reservation, sign);
         }
         if (reservation.hasWeightsMib()) {
-            ServerKey key = new ServerKey(
-                    reservation.getSpec().getModel(),
-                    List.copyOf(reservation.getDeviceIdsList()),
-                    reservation.getWeightsMib());
+            ServerKey key = ServerKey.of(reservation);
             int previousCount = taskCountsByServer.getOrDefault(key, 0);
             taskCountsByServer.compute(key, (_, _) -> previousCount + sign == 0 ? null : previousCount + sign);
             if (previousCount == 0 || previousCount + sign == 0) {

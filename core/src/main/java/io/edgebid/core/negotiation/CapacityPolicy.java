@@ -1,12 +1,11 @@
 package io.edgebid.core.negotiation;
 
 import io.edgebid.core.health.MachineSelector;
-import io.edgebid.core.health.RoomOption;
 import io.edgebid.core.leader.LeaderContext;
 import io.edgebid.core.lease.WorkerLeases;
 import io.edgebid.core.ledger.Admission;
 import io.edgebid.core.ledger.Capacity;
-import io.edgebid.core.ledger.FreedWeights;
+import io.edgebid.core.ledger.CapacityProjection;
 import io.edgebid.core.ledger.ReservationTable;
 import io.edgebid.core.model.Machine;
 import io.edgebid.core.model.Resources;
@@ -73,11 +72,9 @@ public final class CapacityPolicy {
         return selector.computeDemand(machine, spec);
     }
 
-    /** The same for a task that is waiting for {@code option}, and so may fit no device yet. */
-    Resources computeDemand(RoomOption option, TaskSpec spec) {
-        int weightsMib = selector.getDevices()
-                .computeAddedWeightsMib(option.machine(), spec, option.server().deviceIds());
-        return Resources.of(spec).plus(new Resources(0, weightsMib, 0));
+    /** The same for a planned reservation, whose devices may have no room for it yet. */
+    Resources computeDemand(Reservation planned) {
+        return new CapacityProjection(capacity).computeDemand(planned);
     }
 
     private Admission admitOnMachines(String origin, AnnouncementOrBuilder terms, IntPredicate isEligible) {
@@ -155,15 +152,15 @@ public final class CapacityPolicy {
     }
 
     /** Returns whether the policy would admit a pending task once {@code released} has become free. */
-    boolean fitsQuotas(String origin, TaskSpec spec, RoomOption option, Resources released) {
+    boolean fitsQuotas(String origin, TaskSpec spec, Resources demand, Resources released) {
         List<Quota> quotas = listQuotas(origin, /* background= */ false);
-        return Quotas.findExceeded(quotas, spec, computeDemand(option, spec), MoveCause.MOVE_CAUSE_RECOVERY, released)
-                == null;
+        return Quotas.findExceeded(quotas, spec, demand, MoveCause.MOVE_CAUSE_RECOVERY, released) == null;
     }
 
-    /** Lists where on the machine it is worth freeing capacity for the task. */
-    public List<RoomOption> listRoomOptions(int machine, TaskSpec spec) {
-        return isAtTaskLimit(context.getSiteId()) ? List.of() : selector.listRoomOptions(machine, spec);
+    /** See {@link MachineSelector#planReservation}. */
+    public @Nullable Reservation planReservation(
+            CapacityProjection projection, int machine, TaskSpec spec, ResourcesByMachine claimed) {
+        return isAtTaskLimit(context.getSiteId()) ? null : selector.planReservation(projection, machine, spec, claimed);
     }
 
     /** Puts the reservation on the machine that has admitted {@code terms}. */
@@ -253,7 +250,7 @@ public final class CapacityPolicy {
     /** Returns the weights of the model servers that only tasks of the included origins use. */
     private Resources sumWeights(Predicate<String> isOriginIncluded) {
         ReservationTable reservations = context.getLedger().getReservations();
-        FreedWeights weights = new FreedWeights(capacity);
+        CapacityProjection projection = new CapacityProjection(capacity);
         Stream.concat(
                         reservations.listHolds().stream(),
                         reservations
@@ -261,8 +258,8 @@ public final class CapacityPolicy {
                                         capacity.getDeviceUsage(machine).getWeightsMib() > 0)
                                 .filter(ReservationTable::isCommitment))
                 .filter(reservation -> isOriginIncluded.test(reservation.getOrigin()))
-                .forEach(weights::add);
-        return new Resources(0, weights.getTotalMib(), 0);
+                .forEach(projection::remove);
+        return new Resources(0, projection.getFreedWeightsMib(), 0);
     }
 
     private List<Quota> listQuotas(String origin, boolean background) {

@@ -1,11 +1,13 @@
 package io.edgebid.core.negotiation;
 
-import io.edgebid.core.health.RoomOption;
+import static java.util.Objects.requireNonNull;
+
 import io.edgebid.core.leader.LeaderContext;
 import io.edgebid.core.ledger.Capacity;
-import io.edgebid.core.ledger.FreedWeights;
+import io.edgebid.core.ledger.CapacityProjection;
 import io.edgebid.core.ledger.ReservationTable;
 import io.edgebid.core.model.Resources;
+import io.edgebid.core.model.ResourcesByMachine;
 import io.edgebid.core.model.Timing;
 import io.edgebid.core.proto.Announcement;
 import io.edgebid.core.proto.ClaimQuote;
@@ -16,11 +18,13 @@ import io.edgebid.core.proto.SiteMessage;
 import io.edgebid.core.proto.TaskSpec;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
-import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Stores an origin's claims, and quotes the machine that is likely to have room first for each of its pending tasks. That
@@ -30,10 +34,7 @@ public final class ClaimHandler {
     /** A claim does not hold back its own priority, so a machine that such tasks use may refill for ever. */
     private static final long EQUAL_PRIORITY_PENALTY = Timing.fromMillis(30_000);
 
-    /** The tasks that must end before a pending one fits. */
-    private record Blockers(long oldestHoldId, int maxPriority, Resources sum) {}
-
-    private record Quote(RoomOption option, ClaimQuote message) {}
+    private record Quote(Reservation planned, ClaimQuote message) {}
 
     private final LeaderContext context;
     private final CapacityPolicy policy;
@@ -57,9 +58,11 @@ public final class ClaimHandler {
         ClaimQuotes.Builder reply = ClaimQuotes.newBuilder();
         for (Announcement claim : message.getAnnouncementsList()) {
             findQuote(origin, claim).ifPresent(quote -> {
-                TaskSpec spec = claim.getSpec();
                 claims.addClaim(
-                        origin, spec, quote.option().machine(), () -> policy.computeDemand(quote.option(), spec));
+                        origin,
+                        claim.getSpec(),
+                        quote.planned().getMachine(),
+                        () -> policy.computeDemand(quote.planned()));
                 reply.addQuotes(quote.message());
             });
         }
@@ -78,65 +81,55 @@ public final class ClaimHandler {
             return Optional.empty();
         }
         Resources uplinkDeficit = new Resources(0, 0, spec.getUplinkMbps()).getShortfall(capacity.getFree());
-        Blockers uplinkBlockers = findBlockers(reservations.streamHosted(_ -> true), uplinkDeficit, _ -> false);
-        Resources machineDemand = demand.withoutUplink();
+        // A hold expires, or becomes one of the newest tasks.
+        CapacityProjection projection = new CapacityProjection(capacity).removeAll(reservations.listHolds());
+        List<Reservation> uplinkBlockers = projection.removeUntil(
+                listNewestFirst(reservations.streamHosted(_ -> uplinkDeficit.uplinkMbps() > 0)),
+                () -> uplinkDeficit.fitsIn(projection.getFreed()));
+        if (uplinkBlockers == null) {
+            return Optional.empty();
+        }
         // By the age of the oldest blocker, which breaks ties.
         Map<Long, Quote> quotes = new TreeMap<>(Comparator.reverseOrder());
         for (int machine = 0; machine < context.getSite().machines().size(); machine++) {
-            if ((terms.hasMachine() && machine != terms.getMachine())
-                    || !machineDemand.fitsIn(
-                            context.getSite().machines().get(machine).toResources())) {
+            int index = machine;
+            Supplier<@Nullable Reservation> plan =
+                    () -> policy.planReservation(projection, index, spec, ResourcesByMachine.EMPTY);
+            List<Reservation> blockers = terms.hasMachine() && machine != terms.getMachine()
+                    ? null
+                    : projection.removeUntil(
+                            listNewestFirst(reservations.viewHostedOnMachine(machine).stream()
+                                    .filter(hosted -> !uplinkBlockers.contains(hosted))),
+                            () -> plan.get() != null);
+            if (blockers == null) {
                 continue;
             }
-            for (RoomOption option : policy.listRoomOptions(machine, spec)) {
-                Blockers blockers = findBlockers(
-                        reservations.listHostedOnMachine(machine).stream().filter(option::isUsedBy),
-                        machineDemand.getShortfall(option.room()),
-                        task -> !option.isOnServer(task));
-                long holdId = Math.min(blockers.oldestHoldId(), uplinkBlockers.oldestHoldId());
-                long blockedNanos =
-                        context.getAge(blockingNanosByHoldId.computeIfAbsent(holdId, _ -> context.getNowNanos()))
-                                + (blockers.maxPriority() >= spec.getPriority() ? EQUAL_PRIORITY_PENALTY : 0);
-                if (claims.canClaim(origin, spec, machine)
-                        && policy.fitsQuotas(
-                                origin, spec, option, blockers.sum().plus(uplinkBlockers.sum()))) {
-                    ClaimQuote.Builder quote =
-                            ClaimQuote.newBuilder().setTaskId(spec.getId()).setMachine(machine);
-                    quotes.putIfAbsent(
-                            holdId,
-                            new Quote(
-                                    option, quote.setBlockedNanos(blockedNanos).build()));
-                }
+            Reservation planned = requireNonNull(plan.get());
+            long holdId = Stream.concat(blockers.stream(), uplinkBlockers.stream())
+                    .mapToLong(Reservation::getHoldId)
+                    .min()
+                    .orElse(Long.MAX_VALUE);
+            boolean refills =
+                    blockers.stream().anyMatch(blocker -> blocker.getSpec().getPriority() >= spec.getPriority());
+            long blockedNanos =
+                    context.getAge(blockingNanosByHoldId.computeIfAbsent(holdId, _ -> context.getNowNanos()))
+                            + (refills ? EQUAL_PRIORITY_PENALTY : 0);
+            if (claims.canClaim(origin, spec, machine)
+                    && policy.fitsQuotas(origin, spec, projection.computeDemand(planned), projection.getFreed())) {
+                ClaimQuote.Builder quote =
+                        ClaimQuote.newBuilder().setTaskId(spec.getId()).setMachine(machine);
+                quotes.putIfAbsent(
+                        holdId,
+                        new Quote(planned, quote.setBlockedNanos(blockedNanos).build()));
             }
+            blockers.forEach(projection::restore);
         }
         return quotes.values().stream()
                 .min(Comparator.comparingLong(quote -> quote.message().getBlockedNanos()));
     }
 
-    /** Takes the newest tasks that together free {@code deficit}, with the weights of those that {@code freesWeights} accepts. */
-    private Blockers findBlockers(Stream<Reservation> hosted, Resources deficit, Predicate<Reservation> freesWeights) {
-        Blockers blockers = new Blockers(Long.MAX_VALUE, 0, Resources.ZERO);
-        if (deficit.isZero()) {
-            return blockers;
-        }
-        FreedWeights weights = new FreedWeights(capacity);
-        for (Reservation reservation : hosted.filter(ReservationTable::isCommitment)
-                .sorted(Comparator.comparingLong(Reservation::getHoldId).reversed())
-                .toList()) {
-            long earlierWeightsMib = weights.getTotalMib();
-            if (freesWeights.test(reservation)) {
-                weights.add(reservation);
-            }
-            Resources sum = blockers.sum()
-                    .plus(Resources.of(reservation))
-                    .plus(new Resources(0, weights.getTotalMib() - earlierWeightsMib, 0));
-            if (!deficit.getExcessOver(sum).equals(deficit.getExcessOver(blockers.sum()))) {
-                blockers = new Blockers(
-                        reservation.getHoldId(),
-                        Math.max(blockers.maxPriority(), reservation.getSpec().getPriority()),
-                        sum);
-            }
-        }
-        return blockers;
+    private static List<Reservation> listNewestFirst(Stream<Reservation> hosted) {
+        return hosted.sorted(Comparator.comparingLong(Reservation::getHoldId).reversed())
+                .toList();
     }
 }

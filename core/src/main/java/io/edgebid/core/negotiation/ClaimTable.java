@@ -62,7 +62,16 @@ public final class ClaimTable {
 
     /** Returns what a task with this priority must leave free. */
     public ResourcesByMachine sumClaims(int priority, MoveCause cause) {
-        ResourcesByMachine sum = evictionClaims;
+        return addPendingClaims(evictionClaims, priority, cause);
+    }
+
+    /** The same without the claims of tasks for which evictions are open. */
+    public ResourcesByMachine sumPendingClaims(int priority, MoveCause cause) {
+        return addPendingClaims(ResourcesByMachine.EMPTY, priority, cause);
+    }
+
+    private ResourcesByMachine addPendingClaims(ResourcesByMachine base, int priority, MoveCause cause) {
+        ResourcesByMachine sum = base;
         for (int index = 0; index < claims.size() && !isExempt(cause); index++) {
             Claim claim = claims.get(index);
             if (claim.spec().getPriority() > priority) {

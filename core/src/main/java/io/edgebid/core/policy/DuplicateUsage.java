@@ -2,7 +2,7 @@ package io.edgebid.core.policy;
 
 import io.edgebid.core.host.ExecutionSupervisor;
 import io.edgebid.core.leader.LeaderContext;
-import io.edgebid.core.ledger.FreedWeights;
+import io.edgebid.core.ledger.CapacityProjection;
 import io.edgebid.core.ledger.ReservationTable;
 import io.edgebid.core.model.Resources;
 import io.edgebid.core.proto.Reservation;
@@ -53,14 +53,15 @@ record DuplicateUsage(List<Reservation> sources, Resources total) {
                 .filter(reservation -> duplicatedTasks.contains(TaskKey.of(reservation))
                         && reservation.equals(sourcesByTask.get(TaskKey.of(reservation))))
                 .toList();
-        FreedWeights weights = new FreedWeights(context.getLedger().getCapacity());
-        for (Reservation source : sources) {
-            Resources resources = Resources.of(source);
-            // The hold on another machine has no uplink.
-            total = total.plus(supervisor.isRelocating(source) ? resources.withoutUplink() : resources);
-            weights.add(source);
-        }
-        return new DuplicateUsage(sources, total.plus(new Resources(0, weights.getTotalMib(), 0)));
+        // The hold on another machine has no uplink.
+        long keptMbps = sources.stream()
+                .filter(supervisor::isRelocating)
+                .mapToLong(source -> source.getSpec().getUplinkMbps())
+                .sum();
+        Resources freed = new CapacityProjection(context.getLedger().getCapacity())
+                .removeAll(sources)
+                .getFreed();
+        return new DuplicateUsage(sources, total.plus(freed).minus(new Resources(0, 0, keptMbps)));
     }
 
     /** Returns the part of a returning task's uplink that the end of its forwarding will make up for. */

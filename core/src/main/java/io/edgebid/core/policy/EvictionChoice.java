@@ -19,7 +19,6 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
-import java.util.function.BiPredicate;
 
 /** Chooses which tasks leave a site. An instance serves one decision, since it caches what the load reports say. */
 final class EvictionChoice {
@@ -108,21 +107,11 @@ final class EvictionChoice {
 
     /** Returns the best further candidates that, with {@code earlier}, relieve {@code excess} or as much of it as they can. */
     List<Reservation> choose(List<Reservation> candidates, Resources excess, List<Reservation> earlier) {
-        return choose(candidates, excess, earlier, (_, _) -> true);
-    }
-
-    /** The same, but takes a candidate only if {@code canAdd} accepts it after the ones that this call has taken. */
-    List<Reservation> choose(
-            List<Reservation> candidates,
-            Resources excess,
-            List<Reservation> earlier,
-            BiPredicate<List<Reservation>, Reservation> canAdd) {
         List<Reservation> chosen = new ArrayList<>();
         FreedResources freed = sumFreedResources(earlier);
         for (Reservation candidate : rank(candidates, excess.getExcessOver(freed.getTotal()))) {
             Resources remaining = excess.getExcessOver(freed.getTotal());
-            if (!FreedResources.estimateShare(context, candidate).min(remaining).isZero()
-                    && canAdd.test(chosen, candidate)) {
+            if (!FreedResources.estimateShare(context, candidate).min(remaining).isZero()) {
                 chosen.add(candidate);
                 freed.add(candidate);
             }

@@ -3,7 +3,7 @@ package io.edgebid.core.policy;
 import io.edgebid.core.host.ExecutionSupervisor;
 import io.edgebid.core.leader.LeaderContext;
 import io.edgebid.core.ledger.Capacity;
-import io.edgebid.core.ledger.FreedWeights;
+import io.edgebid.core.ledger.CapacityProjection;
 import io.edgebid.core.ledger.ReservationTable;
 import io.edgebid.core.model.Resources;
 import io.edgebid.core.model.Timing;
@@ -183,15 +183,14 @@ public final class Shedder {
         Double highWatermark = context.getSite().policy().highWatermark();
         boolean lacksMachines = !capacity.getRoomUnder(1).equals(ledger.getFree());
         // A drain moves a server's tasks a few at a time, and meanwhile has its weights on two machines.
-        FreedWeights weights = new FreedWeights(ledger);
-        duplicates.sources().forEach(weights::add);
-        long duplicateWeightsMib = weights.getTotalMib();
+        CapacityProjection projection = new CapacityProjection(ledger).removeAll(duplicates.sources());
+        long duplicateWeightsMib = projection.getFreedWeightsMib();
         reservations
                 .streamHosted(ledger::isDraining)
                 .filter(ReservationTable::isCommitment)
-                .forEach(weights::add);
+                .forEach(projection::remove);
         Resources transientUsage =
-                duplicates.total().plus(new Resources(0, weights.getTotalMib() - duplicateWeightsMib, 0));
+                duplicates.total().plus(new Resources(0, projection.getFreedWeightsMib() - duplicateWeightsMib, 0));
         return highWatermark != null
                         && lacksMachines
                         && ledger.getReserved()

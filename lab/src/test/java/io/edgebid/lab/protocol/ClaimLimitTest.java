@@ -121,10 +121,15 @@ class ClaimLimitTest extends AbstractProtocolTest {
                 .startCity();
     }
 
+    /** With a lower priority, they would move to one machine to make room. */
     private void placeImmovableTasks(String site) {
         for (int machine = 0; machine < MACHINE_COUNT; machine++) {
             assertPlaced(
-                    city.submitPinnedTask(site, createImmovableTask(site + "-immovable-" + machine), machine), site);
+                    city.submitPinnedTask(
+                            site,
+                            createImmovableTask(site + "-immovable-" + machine).setPriority(9),
+                            machine),
+                    site);
         }
     }
 
