@@ -221,8 +221,9 @@ final class PreemptionPlanner {
                 .boxed()
                 .flatMap(machine ->
                         Stream.ofNullable(capacity.planReservation(destinations, machine, source.getSpec(), claimed)))
-                .min(Comparator.comparingLong((Reservation planned) ->
-                                capacity.getRestores().estimateReadiness(planned).getReadyNanos())
+                .min(Comparator.comparingLong((Reservation planned) -> capacity.getRestores()
+                                .estimateReadiness(planned)
+                                .getReadyNanos())
                         .thenComparingLong(planned -> destinations
                                 .getFreeOnMachine(planned.getMachine())
                                 .acceleratorSlots()))

@@ -26,6 +26,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An HTTP/1.1 client cancels a task through a real API server, which serves a simulated site. */
 @Timeout(120)
@@ -68,7 +69,21 @@ class DelayedCancelTest extends AbstractUpdateTest implements NodeService {
     }
 
     @Test
-    void cancelWhoseClientHasTimedOutSparesALaterTask() throws Exception {
+    void lateCancelWithIfMatchSparesALaterTask() throws Exception {
+        assertLateCancelSparesALaterTask(cancelRequest);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "Known issue: a cancel without If-Match does not say which task with its id it means",
+            withExceptions = AssertionError.class)
+    void lateCancelWithoutIfMatchSparesALaterTask() throws Exception {
+        assertLateCancelSparesALaterTask(new String(cancelRequest, UTF_8)
+                .replaceFirst("If-Match: .*\r\n", "")
+                .getBytes(UTF_8));
+    }
+
+    private void assertLateCancelSparesALaterTask(byte[] request) throws Exception {
         // The client sends its cancel into a cut link, times out, and closes the connection without a reset.
         city.advanceMillis(3000);
         city.cancelTask(ORIGIN, TASK);
@@ -76,7 +91,7 @@ class DelayedCancelTest extends AbstractUpdateTest implements NodeService {
         awaitReady(TASK);
 
         // The link heals, and the client's kernel retransmits the request and the FIN.
-        socket.getOutputStream().write(cancelRequest);
+        socket.getOutputStream().write(request);
         socket.close();
         connectionClosed.get();
 
