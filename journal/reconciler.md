@@ -21,7 +21,7 @@ Four mechanisms each replace a family of special cases:
 
 1. **Commands follow from the state.** Each call derives the commands that the allocations need, and sends those that are new or overdue. That replaces five resend timers and the code for a host's new leader.
 2. **Timers follow from the rules.** A rule asks `hasReached(time)`, and the earliest time that has not come is the next tick. No rule can forget its timer.
-3. **Answers follow from the state.** A request is refused only while its task has not been asked to stop or start. That replaces the row's `early` and `stop_irreversible`.
+3. **Answers follow from the state.** Once a request has a winner, only the end of its task refuses it. That replaces the row's `early` and `stop_irreversible`.
 4. **Retries are a list of options**, such as the new version and then the old one. That replaces three sets of task ids, and the trial negotiations of a failed update, which `preferred_spec` has made unnecessary.
 
 ## Options
@@ -66,7 +66,31 @@ The idle calls were the tick of a finished move, and the first copy of a request
 `RowChanges` omits each large part of a row that equals the stored one, in `LeaderContext.write`, so every writer gains and none knows of it. A record for each kind of step would save
 about 20 bytes of scalars more, but each would need its own replay. A diff of serialized rows would make followers parse more than before.
 
+## Two rules fewer
+
+| Before | Now | Gain |
+|---|---|---|
+| An offload adopted a preparation only at the origin. At another site it released the winner, waited for the acknowledgement, and negotiated | It adopts any suitable winner after one fresh round trip | A refused offload no longer restarts a drain's preparation. Two verdicts and one wait are gone |
+| A lost winner refused its request during a preparation, and placed it with a fault in the other stages | Always the second | No second path for refusals. A new leader may therefore prepare a task of unknown readiness, which ended another known issue |
+
+## The etag
+
+The etag is the task's first epoch, which no other task with its id has, and a count of its updates. The count starts above the minimum epoch after a restore, so it never repeats.
+It first counted offloads and recalls too, so that a late offload could not undo a recall. A black-box test showed the cost at once: an offload during a rollout gave `apply` a 412, and a bad
+version stayed on 13 of 24 tasks. A request's age already stops most late offloads, so moves now keep the etag.
+
 ## A wrong guess: the size
 
-The aim was two thirds of the lines. The replaced classes had 3,985, and their successors have about as many: half in the function and its types, and half at the boundary.
-The rules shrank, but types, a codec and the facts are new. The old code had used the row as its model, and so needed none of them.
+The aim was two thirds of the replaced lines. With the four classes that were only rewritten, those were 4,146. Their successors have 4,449: 2,118 in the function and its types, and 2,331 at the boundary. That includes later features, such as timed bids.
+The old code used the row as its model, and so needed no types, codecs or facts, which are 1,204 lines. The rules themselves shrank, but nearly each that is left has a test of a case that users see.
+These would shrink it further, each at a price:
+
+| Change | Lines, estimated | Price |
+|---|---|---|
+| Store a `Task` as it is, and read statuses from it | 250 | A new row, so it must wait until no voter has format 5 |
+| Delete the rules for large, oversized and fetched states | 100 | The same wait: they serve peers without a state store |
+| Never recover a task as a version that has failed to prepare | 65 | A task whose old version fits nowhere stays down |
+| Ask any site after a cut of the winner | 45 | More moves end at another site than their answer named |
+
+Two things are still outside the design. A move within a site shares only `Precopy`, since a host must drain a guest whose origin is down, and so cannot use that origin's row.
+And the codecs still compare three texts, which are all that a peer of 0.5.0 sends: a lost machine, a move within a site, and an unobserved task.

@@ -144,7 +144,7 @@ final class ReconcilerDriver {
                         && answered.request().goal().spec() != null) {
                     row = TaskVersions.raiseVersion(context.getLedger(), row);
                 }
-                publishEffect(effect, row, entry);
+                publishEffect(effect, task, row, entry);
             }
         }
         if (entry.draft == null
@@ -202,7 +202,7 @@ final class ReconcilerDriver {
         }
     }
 
-    private void publishEffect(Effect effect, TaskRecord row, Entry entry) {
+    private void publishEffect(Effect effect, Task task, TaskRecord row, Entry entry) {
         String taskId = row.getSpec().getId();
         switch (effect) {
             case Effect.Refused(Search search, RefusalReason reason) ->
@@ -224,9 +224,8 @@ final class ReconcilerDriver {
                         .setEndpoint(started.getEndpoint())
                         .setRoundCount(request.roundCount());
                 TaskVersions.findVersion(context.getLedger(), row).ifPresent(answer::setVersion);
-                if (start != Start.STARTED && row.getPreparation().getSourceRunning()) {
-                    long cutoverNanos = context.getLedger().getTasks().getCutoverNanos(row);
-                    answer.setCutoverNanos(Math.max(0, cutoverNanos - context.getNowNanos()));
+                if (start != Start.STARTED && task.isPreparing()) {
+                    answer.setCutoverNanos(Math.max(0, task.cutoverNanos() - context.getNowNanos()));
                 }
                 requests.answer(
                         TaskCodec.encodeRequest(request),

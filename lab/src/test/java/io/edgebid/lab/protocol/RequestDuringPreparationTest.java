@@ -4,6 +4,7 @@ import static io.edgebid.core.proto.RefusalReason.REFUSAL_REASON_NO_CAPACITY;
 import static io.edgebid.lab.simulation.CityFixture.createTask;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.edgebid.core.model.Timing;
 import io.edgebid.core.proto.Answer;
 import io.edgebid.core.proto.DrainRequest;
 import io.edgebid.core.proto.EventKind;
@@ -97,7 +98,12 @@ class RequestDuringPreparationTest extends AbstractUpdateTest {
     void offloadTakesOverTheWinnerOfADrain() {
         drainToSpare();
 
-        assertPreparing(city.offloadTask(ORIGIN, TASK), SPARE);
+        Answer offload = city.awaitAnswer(startOffload(TASK, 9000));
+
+        assertPreparing(offload, SPARE);
+        assertThat(offload.getCutoverNanos())
+                .as("its own deadline, not the drain's")
+                .isBetween(Timing.fromMillis(8000), Timing.fromMillis(9000));
 
         assertPreparationCompletesAt(SPARE);
     }
