@@ -11,3 +11,5 @@ A site that was 5,000 tasks over its watermark needed 17.6 s to shed them, where
 | **A window at the host: 32, one more for each success and one fewer for each refusal** | Chosen. It reaches 1,024 in five scans, and only where there is room |
 
 An origin still starts no such move while it has 32 others open, so they pause during a burst. They no longer count against the limit of recoveries, which 1,024 of them would fill.
+
+In the simulator, which charges no processor time, the same site now releases its 5,000 tasks within 0.7 s. We did not measure it on real processes.

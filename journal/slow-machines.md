@@ -18,6 +18,14 @@ The waits below are from `simulate --processes-per-site 3` on `stadium`, one run
 Every voter samples that each 137 ms. Four stalls of 10 ms in eight samples end a leadership, but only for a follower that has had none. A pause, however long, is one stall.
 The price of the subtraction is that a leader which is both busy and starved is found only while it has little work.
 
+| Leaders at a tenth of their speed from the first request on, with all the rules of this page | Wait p99, ms |
+|---|---|
+| The busiest origin's | 95 |
+| The top winner's | 105 |
+| Those of the two top winners | 136 |
+
+The handover takes at least four samples, or 0.55 s, which probably explains the rest. A leader that was slow before the burst is gone by then. We did not run these cases without the rules.
+
 A leader with a slow disk needs no rule: two followers commit without it. With syncs of 100 ms at the busiest origin's leader, the p99 stayed 94 ms.
 
 ## Origins avoid slow sites
@@ -44,3 +52,11 @@ latency limit could wait for a passing sample until the reply timeout, 372 ms in
 A site holds at most half of its free room for one origin. An origin now treats a site at that point like a slow one, instead of collecting its declines. It changes nothing in `stadium` or `herding`,
 which have many sites. In `BidderChoiceTest`, 440 submissions to three sites get no decline.
 We first had a negotiation wait while every site was at its cap. That needed another timeout, since unanswered announcements may have been lost.
+
+## Two tails that are no fault
+
+Both in the simulator, with three processes a site, one run each.
+
+- **Origins whose load follows Zipf's law**, with submissions only: p99 336 ms, at 111% of the central reference's placements. Each of the slowest requests that we looked at has a limit of 20 or 35 ms,
+  and is placed at its own origin after another task has moved away. It waits for that whole move. The reference refuses such requests.
+- **A city that is 97% full**, with three times as many requests as fit: 97.7% of the reference, p99 305 ms. The slowest compete for the last slots, in four to eight rounds. We did not find where the missing 2.3% go.
