@@ -7,12 +7,16 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntConsumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Notices that a voter waits for a processor while others of its site do not. Lateness that its own work explains does not
  * count, since a successor would have the same work (journal/slow-machines.md).
  */
 final class SlowLeaderMonitor {
+    private static final Logger LOGGER = LoggerFactory.getLogger(SlowLeaderMonitor.class);
+
     /** Shares no factor with a tick or the period of a processor quota, so the samples fall on every phase of those. */
     private static final long SAMPLE_INTERVAL = Timing.fromMillis(137);
 
@@ -32,6 +36,8 @@ final class SlowLeaderMonitor {
     private byte stalls;
 
     private boolean sampling;
+    /** Since the latest time without stalls. */
+    private boolean warned;
 
     /** {@code onSlow} gets, in turn, each node that would lead better. */
     SlowLeaderMonitor(EventLoop loop, BooleanSupplier isVoter, IntConsumer onSlow) {
@@ -70,13 +76,27 @@ final class SlowLeaderMonitor {
 
     private void addSample(long stallNanos) {
         stalls = (byte) (stalls << 1 | (stallNanos >= MIN_STALL ? 1 : 0));
+        warned &= stalls != 0;
         if (Integer.bitCount(Byte.toUnsignedInt(stalls)) < MIN_STALL_COUNT) {
             return;
         }
         reportNanosByNode.forEach((node, reportNanos) -> {
             if (loop.nanoTime() - reportNanos < Timing.WORKER_HEARTBEAT_INTERVAL + Timing.REPLY_TIMEOUT) {
+                warnOnce(node);
                 onSlow.accept(node);
             }
         });
+    }
+
+    private void warnOnce(int successorNode) {
+        if (!warned) {
+            warned = true;
+            LOGGER.warn(
+                    "this leader is short of processor time: {} of its last {} timers ran over {} ms late, so it offers its leadership to node {}",
+                    MIN_STALL_COUNT,
+                    Byte.SIZE,
+                    (long) Timing.toMillis(MIN_STALL),
+                    successorNode);
+        }
     }
 }
