@@ -15,6 +15,7 @@ import io.edgebid.core.proto.Reservation;
 import io.edgebid.core.proto.TaskSpec;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -54,6 +55,8 @@ final class PreemptionPlanner {
     private final EvictionChoice choice;
     private final CapacityProjection projection;
     private final Resources leavingTotal;
+    /** The machines whose totals have room for each size, so that a full site does not test each task on each machine. */
+    private final Map<Resources, List<Integer>> machinesBySize = new HashMap<>();
 
     /** {@code earlierPlans} are those of more urgent tasks. */
     PreemptionPlanner(
@@ -105,12 +108,16 @@ final class PreemptionPlanner {
     @Nullable
     Plan findPlan(Demand waiting) {
         TaskSpec spec = waiting.spec();
+        CapacityProjection unchanged = createProjection();
         List<Reservation> candidates = context.getLedger()
                 .getReservations()
                 .streamHosted(_ -> true)
                 .filter(hosted -> (hosted.getSpec().getLatencyLimitMs() > spec.getLatencyLimitMs()
                                 || hosted.getSpec().getPriority() < spec.getPriority())
-                        && (canLeaveSite(hosted) || findDestination(hosted, spec, createProjection()) != null))
+                        && (canLeaveSite(hosted)
+                                || streamDestinations(hosted, spec, unchanged)
+                                        .findAny()
+                                        .isPresent()))
                 .toList();
         if (candidates.isEmpty()) {
             return null;
@@ -204,23 +211,10 @@ final class PreemptionPlanner {
         return evictions.isEvictable(hosted, CAUSE) && choice.hasDestination(hosted.getSpec());
     }
 
-    /** Prefers the machine that is ready first, and then the fullest. Room that an open move will free is not free yet. */
+    /** Prefers the machine that is ready first, and then the fullest. */
     private @Nullable Reservation findDestination(
             Reservation source, TaskSpec waiting, CapacityProjection destinations) {
-        if (!supervisor.canRelocate(source)
-                || supervisor.isStopping(source)
-                || supervisor.isRelocating(source)
-                || evictions.isOpen(source)) {
-            return null;
-        }
-        // The waiting task must not get claimed room by moving a more urgent one there.
-        ResourcesByMachine claimed = claims.sumClaims(
-                Math.min(source.getSpec().getPriority(), waiting.getPriority()), MoveCause.MOVE_CAUSE_DRAIN);
-        return IntStream.range(0, context.getSite().machines().size())
-                .filter(machine -> machine != source.getMachine())
-                .boxed()
-                .flatMap(machine ->
-                        Stream.ofNullable(capacity.planReservation(destinations, machine, source.getSpec(), claimed)))
+        return streamDestinations(source, waiting, destinations)
                 .min(Comparator.comparingLong((Reservation planned) -> capacity.getRestores()
                                 .estimateReadiness(planned)
                                 .getReadyNanos())
@@ -228,6 +222,33 @@ final class PreemptionPlanner {
                                 .getFreeOnMachine(planned.getMachine())
                                 .acceleratorSlots()))
                 .orElse(null);
+    }
+
+    /** Room that an open move will free is not free yet. */
+    private Stream<Reservation> streamDestinations(
+            Reservation source, TaskSpec waiting, CapacityProjection destinations) {
+        if (!supervisor.canRelocate(source)
+                || supervisor.isStopping(source)
+                || supervisor.isRelocating(source)
+                || evictions.isOpen(source)) {
+            return Stream.empty();
+        }
+        // The waiting task must not get claimed room by moving a more urgent one there.
+        ResourcesByMachine claimed = claims.sumClaims(
+                Math.min(source.getSpec().getPriority(), waiting.getPriority()), MoveCause.MOVE_CAUSE_DRAIN);
+        return machinesBySize
+                .computeIfAbsent(Resources.of(source.getSpec()).withoutUplink(), this::listMachinesWithRoom)
+                .stream()
+                .filter(machine -> machine != source.getMachine())
+                .flatMap(machine ->
+                        Stream.ofNullable(capacity.planReservation(destinations, machine, source.getSpec(), claimed)));
+    }
+
+    private List<Integer> listMachinesWithRoom(Resources size) {
+        return IntStream.range(0, context.getSite().machines().size())
+                .filter(machine -> size.fitsIn(context.getLedger().getCapacity().getFreeOnMachine(machine)))
+                .boxed()
+                .toList();
     }
 
     private Resources computeSiteRoom(Demand waiting) {

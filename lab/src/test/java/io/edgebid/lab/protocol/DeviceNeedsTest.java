@@ -132,6 +132,22 @@ class DeviceNeedsTest {
                                         : DeclineReason.DECLINE_REASON_DEVICE_TYPE));
     }
 
+    @Test
+    void makingRoomFreesDeviceMemory() {
+        MachineGroup machines = new MachineGroup(2, 8, 65_536, List.of(new Device("0", 8, null, 10_000)));
+        city = CityFixture.builder()
+                .addSite(CitySite.of("a", null, 1000, List.of(new MachineGroup(MACHINE, 0, 0), machines)))
+                .startCity();
+        city.submitPinnedTask("a", createCamera("one", 4000), MACHINE);
+        city.submitPinnedTask("a", createCamera("two", 4000), MACHINE + 1);
+
+        placeTask(createCamera("large", 8000).setPriority(9));
+
+        assertThat(city.getTask("a", "one").getMachine())
+                .isEqualTo(city.getTask("a", "two").getMachine())
+                .isNotEqualTo(city.getTask("a", "large").getMachine());
+    }
+
     private void startCity(Device... devices) {
         city = CityFixture.builder().addSite(createSite("a", devices)).startCity();
     }
