@@ -99,6 +99,11 @@ class SiteRestoreTest {
         startSite();
         submitTask();
         long firstToken = recordFencingToken();
+        waitUntil(
+                "the task has a checkpoint",
+                () -> Files.size(directory.resolve("data/a.1/raft/states"))
+                                + Files.size(directory.resolve("data/a.2/raft/states"))
+                        > 0);
         Path archive = directory.resolve("a.zip");
         assertThat(runSiteCommand(2, 3, "backup " + archive)).contains("has no log", "machines [0, 1, 2]");
         assertThat(runSiteCommand(0, client.getSite().join().leader(), "backup " + archive))
@@ -120,6 +125,10 @@ class SiteRestoreTest {
         startSite();
 
         assertThat(recordFencingToken()).isGreaterThan(firstToken);
+        assertThat(Files.size(archive)).isGreaterThan(3_000_000);
+        assertThat(runInProcess(
+                        0, ("history camera --site a --dir " + city.files.root() + "/clients/operator").split(" ")))
+                .doesNotContain("checkpoint");
         moveTask();
     }
 
@@ -143,7 +152,8 @@ class SiteRestoreTest {
     private void submitTask() {
         String task = """
                 {"id": "%s", "kind": "camera", "model": "m", "accelerator_slots": 1, "memory_mib": 1, "uplink_mbps": 1,
-                 "latency_limit_ms": 1000, "duration_s": 3600}""".formatted(TASK_ID);
+                 "latency_limit_ms": 1000, "duration_s": 3600,
+                 "parameters": "state_bytes=3000000 changed_bytes_per_s=1000000 context_tokens=0"}""".formatted(TASK_ID);
         PlacementAnswer answer = client.submitTask(
                         Json.parse(task.getBytes(StandardCharsets.UTF_8), TaskSubmission.class, "task"))
                 .join();

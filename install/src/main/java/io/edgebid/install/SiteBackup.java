@@ -8,6 +8,7 @@ import io.edgebid.api.json.Json;
 import io.edgebid.core.model.NodeId;
 import io.edgebid.node.replication.LogSources;
 import io.edgebid.node.server.NodeData;
+import io.edgebid.node.state.StateService;
 import io.edgebid.node.storage.FileDisk;
 import java.io.BufferedOutputStream;
 import java.io.IOException;
@@ -22,6 +23,7 @@ import java.time.temporal.ChronoUnit;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import java.util.zip.Deflater;
@@ -33,23 +35,26 @@ public final class SiteBackup {
     /** The subdirectories of a data directory that a backup has. Each file but the log's is only ever replaced whole. */
     static final List<String> DIRECTORY_NAMES = List.of(NodeData.LOG_DIRECTORY_NAME);
 
-    /** Unfinished writes, and the files that describe this copy of the directory or this host's network. */
-    private static final Pattern SKIPPED_NAMES = Pattern.compile(".*\\.(tmp|new)|stamp.*|addresses");
+    /** Unfinished writes, the state store, which is added apart, and the files that describe this copy of the directory or this host's network. */
+    private static final Pattern SKIPPED_NAMES = Pattern.compile(".*\\.(tmp|new)|stamp.*|addresses|states.*");
 
     /** A copy that overlaps two appends can have the second without the first, which reads as corruption. */
     private static final int MAX_LOG_COPY_COUNT = 10;
 
     private final NodeData data;
     private final NodeId id;
+    private final Consumer<String> warnings;
     private final Set<String> entryNames = new HashSet<>();
 
-    private SiteBackup(NodeData data) {
+    private SiteBackup(NodeData data, Consumer<String> warnings) {
+        this.warnings = warnings;
         this.data = data;
         this.id = data.getConfig().settings().id();
     }
 
     /** Replaces {@code archive} only with a complete and durable one, which only its owner can read. */
-    public static BackupManifest writeBackup(Path configFile, Path archive) throws IOException {
+    public static BackupManifest writeBackup(Path configFile, Path archive, Consumer<String> warnings)
+            throws IOException {
         NodeData data = new NodeData(configFile);
         Path target = archive.toAbsolutePath();
         Path parent = target.resolveSibling(".").normalize();
@@ -67,7 +72,7 @@ public final class SiteBackup {
                     PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
             BackupManifest manifest;
             try (ZipOutputStream zip = new ZipOutputStream(new BufferedOutputStream(Files.newOutputStream(written)))) {
-                manifest = new SiteBackup(data).writeEntries(zip, workDirectory);
+                manifest = new SiteBackup(data, warnings).writeEntries(zip, workDirectory);
             }
             FileDisk.syncPath(written);
             Files.move(written, target, StandardCopyOption.ATOMIC_MOVE);
@@ -86,6 +91,7 @@ public final class SiteBackup {
         Instant lastWriteTime = copyLog(workDirectory);
         // Those that were stored meanwhile. They are few, so the node has little time to delete one that the log names.
         addCheckpoints(zip);
+        addStateStore(zip);
         for (String name : LogSources.FILE_NAMES) {
             addFile(zip, NodeData.LOG_DIRECTORY_NAME + "/" + name, workDirectory.resolve(name));
         }
@@ -100,6 +106,25 @@ public final class SiteBackup {
         zip.putNextEntry(new ZipEntry(BackupManifest.FILE_NAME));
         zip.write((Json.toPrettyText(manifest) + "\n").getBytes(UTF_8));
         return manifest;
+    }
+
+    /** After the log, so that no state is older than the log says. */
+    private void addStateStore(ZipOutputStream zip) throws IOException {
+        Path directory = data.getDirectory().resolve(NodeData.LOG_DIRECTORY_NAME);
+        Path chunkFile = directory.resolve(StateService.CHUNK_FILE_NAME);
+        // A node of release 0.5.0 has no store.
+        if (!Files.exists(chunkFile)) {
+            return;
+        }
+        try (StoreSnapshot snapshot = new StoreSnapshot(directory)) {
+            String warning = snapshot.collectStates();
+            addFile(zip, NodeData.LOG_DIRECTORY_NAME + "/" + StateService.INDEX_NAME, snapshot.getIndexFile());
+            addFile(zip, NodeData.LOG_DIRECTORY_NAME + "/" + StateService.CHUNK_FILE_NAME, chunkFile);
+            snapshot.checkUnchanged();
+            if (!warning.isEmpty()) {
+                warnings.accept(warning);
+            }
+        }
     }
 
     /** Copies the replication files, checks them, and returns the time of their last write. */

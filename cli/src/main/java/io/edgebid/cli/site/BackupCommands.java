@@ -46,7 +46,7 @@ final class BackupCommands {
         @Override
         public Integer call() throws IOException {
             outputOptions.printResult(
-                    SiteBackup.writeBackup(configFile, archive),
+                    SiteBackup.writeBackup(configFile, archive, outputOptions::printDiagnostic),
                     manifest -> "Wrote %s: site %s as of %s."
                             .formatted(archive, manifest.site(), manifest.lastWriteTime()));
             return ExitCodes.SUCCESS;

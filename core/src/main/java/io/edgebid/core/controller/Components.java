@@ -6,6 +6,7 @@ import io.edgebid.core.checkpoint.BlobReplicator;
 import io.edgebid.core.checkpoint.CheckpointGate;
 import io.edgebid.core.checkpoint.FallbackStates;
 import io.edgebid.core.checkpoint.LostBlobs;
+import io.edgebid.core.checkpoint.StateAuditor;
 import io.edgebid.core.checkpoint.StatusRelay;
 import io.edgebid.core.health.MachineSelector;
 import io.edgebid.core.health.Quarantines;
@@ -77,6 +78,7 @@ final class Components {
     final FallbackStates fallbacks;
     final CheckpointGate checkpoints;
     final LostBlobs lostBlobs;
+    final StateAuditor stateAuditor;
     final StatusRelay statusRelay;
     final MoveScheduler scheduler;
     final ReleaseRelay releaseRelay;
@@ -117,7 +119,7 @@ final class Components {
         requests = new RequestTable(context);
         manager = new Manager(
                 context, peers, prober, grantor, models.getDemand(), policy, requests.getAdmission()::isOverloaded);
-        router = new EnvelopeRouter(context, peers, bidder::createReport);
+        router = new EnvelopeRouter(context, peers, bidder::createReport, workers::hasStateStores);
         supervisor = new ExecutionSupervisor(context, peers, workers, holder, selector, claims, quarantines);
         host = new Host(context, supervisor);
         EventRecorder events = new EventRecorder(context, eventWriter);
@@ -128,6 +130,7 @@ final class Components {
         checkpoints = new CheckpointGate(context, peers, blobs, fallbacks, supervisor, host, origin);
         statusRelay = new StatusRelay(context, peers, blobs, origin, supervisor.getStateSender());
         lostBlobs = new LostBlobs(context, quorum, workers, supervisor, origin, statusRelay);
+        stateAuditor = new StateAuditor(context, workers.getCommands());
         releaseRelay = new ReleaseRelay(context, host, origin);
         scheduler = new MoveScheduler(context, peers, workers, capacity, origin, claimSender);
         evictions = new Evictions(context, peers, scheduler, supervisor);

@@ -64,6 +64,8 @@ final class MessageDispatcher {
             case CLAIM_QUOTES -> components.claimSender.handleQuotes(site, message.getClaimQuotes());
             case FAILURE_REPORT -> components.quarantines.handleReport(message.getFailureReport());
             case DRAIN -> components.drainTracker.handleMessage(site, message.getDrain());
+            case STATE_AUDIT -> components.stateAuditor.handleAudit(site, message.getStateAudit());
+
             case BODY_NOT_SET -> {}
         }
     }

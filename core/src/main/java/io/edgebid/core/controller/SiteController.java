@@ -106,6 +106,7 @@ public final class SiteController {
         components.models.handleReport(node, report);
         components.checkpoints.handleWorkerReport(node, report);
         new ModelRegistry(context, components.workers).handleReport(node, report);
+        components.stateAuditor.handleIdleCopies(node, report.getIdleCopiesList());
         dispatcher.endTransaction();
         if (!started && components.workers.countUnreportedNodes() <= 1) {
             context.schedule(LAST_REPORT_DELAY, this::start);

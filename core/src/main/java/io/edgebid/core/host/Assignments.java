@@ -2,6 +2,7 @@ package io.edgebid.core.host;
 
 import io.edgebid.core.leader.LeaderContext;
 import io.edgebid.core.lease.SiteLeaseHolder;
+import io.edgebid.core.lease.WorkerLeases;
 import io.edgebid.core.model.FencingToken;
 import io.edgebid.core.model.Machine;
 import io.edgebid.core.proto.Assignment;
@@ -9,11 +10,13 @@ import io.edgebid.core.proto.Reservation;
 import io.edgebid.core.proto.TaskSpec;
 
 /** What a worker is told about a reservation. */
-record Assignments(LeaderContext context, SiteLeaseHolder siteLeases, TaskHealthTracker health) {
+record Assignments(LeaderContext context, WorkerLeases workers, SiteLeaseHolder siteLeases, TaskHealthTracker health) {
     Assignment createStart(Reservation reservation) {
         Assignment.Builder assignment = describeTask(reservation)
                 .setExecutionId(reservation.getExecutionId())
                 .setFirstEpoch(reservation.getFirstEpoch())
+                .setStateStore(reservation.getCheckpoint().hasStored()
+                        || (reservation.getStateStore() && workers.hasStateStores()))
                 .setFencingToken(FencingToken.of(reservation.getEpoch(), reservation.getStartCount()));
         if (!context.isLocal(reservation.getOrigin())) {
             assignment.setLease(siteLeases.getLeaseId(reservation));

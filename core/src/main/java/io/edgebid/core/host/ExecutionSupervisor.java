@@ -81,7 +81,7 @@ public final class ExecutionSupervisor {
         RestartBackoff backoff = new RestartBackoff(context);
         this.executions = new ExecutionTable(context);
         TaskHealthTracker health = new TaskHealthTracker(context, executions, quarantines);
-        this.assignments = new Assignments(context, siteLeases, health);
+        this.assignments = new Assignments(context, workers, siteLeases, health);
         this.preparations =
                 new PreparationTable(context, workers, executions, assignments, this::handlePreparationResult);
         this.checkpoints = new CheckpointRequests(workers, executions);
@@ -382,9 +382,14 @@ public final class ExecutionSupervisor {
     }
 
     void suspend(Reservation reservation) {
+        suspend(reservation, 0);
+    }
+
+    /** The task may keep working for {@code turnTimeoutNanos}, until the rest of its state can be sent at once. */
+    void suspend(Reservation reservation, long turnTimeoutNanos) {
         if (reservation.getExecutionId() == 0) {
             update(reservation.toBuilder().setState(ReservationState.RESERVATION_STATE_SUSPENDED));
-        } else if (executions.startSuspension(reservation)) {
+        } else if (executions.startSuspension(reservation, turnTimeoutNanos)) {
             instructWorker(reservation);
         } else {
             // The stop is slow, and an origin without a reply would take this site for silent.
@@ -433,6 +438,8 @@ public final class ExecutionSupervisor {
 
         if (reservation.getState() == ReservationState.RESERVATION_STATE_RELEASING) {
             commands.stopExecution(reservation, StopReason.STOP_REASON_CANCELLED);
+        } else if (executions.mayAwaitTurn(reservation)) {
+            commands.stopExecutionInTurn(reservation);
         } else if (isStopping(reservation)) {
             commands.stopExecution(reservation, StopReason.STOP_REASON_SUSPENDED);
         } else if (workers.getShutdowns().isLeaseLossImminent()) {
@@ -481,7 +488,7 @@ public final class ExecutionSupervisor {
                     ExecutionStatus.Builder lastStatus =
                             progress == null ? ExecutionStatus.newBuilder() : progress.status().toBuilder();
                     // The reservation has that state, or a later one that waited for its blob or was saved.
-                    lastStatus.getCheckpointBuilder().clearBlob().clearState();
+                    Checkpoints.clearState(lastStatus.getCheckpointBuilder());
                     reportStatus(context.writeReservation(recorder.endExecution(reservation, lastStatus.build())));
                     retryDueNanos.put(reservation.getHoldId(), context.getNowNanos());
                     context.endTransaction();

@@ -34,7 +34,7 @@ final class ExecutionTable {
     private final Map<Integer, NodeDigest> digestsByNode = new HashMap<>();
     private final Set<Long> reobservedIds = new LinkedHashSet<>();
     /** A later leader restarts what it finds stopped, and the origin asks again if it still needs to. */
-    private final Set<Long> suspendingIds = new LinkedHashSet<>();
+    private final Map<Long, Long> turnDeadlinesBySuspendingId = new LinkedHashMap<>();
     /** The executions that stop for a prepared move within this site. The next one of each starts from that preparation. */
     private final Map<Long, Long> relocatedIdsByHoldId = new HashMap<>();
 
@@ -147,23 +147,32 @@ final class ExecutionTable {
         return relocatedId != null && relocatedId != reservation.getExecutionId();
     }
 
-    /** Returns false if it was being suspended already. */
-    boolean startSuspension(Reservation reservation) {
-        return suspendingIds.add(reservation.getExecutionId());
+    /** Returns false if it was being suspended already. A later call can only shorten the wait for its turn. */
+    boolean startSuspension(Reservation reservation, long turnTimeoutNanos) {
+        boolean first = !isSuspending(reservation);
+        turnDeadlinesBySuspendingId.merge(
+                reservation.getExecutionId(), context.getNowNanos() + turnTimeoutNanos, Math::min);
+        return first;
+    }
+
+    /** Returns whether the next repetition of the execution's stop would still be in time. */
+    boolean mayAwaitTurn(Reservation reservation) {
+        return context.getNowNanos() + Timing.REPLY_TIMEOUT + Timing.TICK_INTERVAL
+                < turnDeadlinesBySuspendingId.getOrDefault(reservation.getExecutionId(), Timing.NEVER);
     }
 
     boolean isSuspending(Reservation reservation) {
-        return suspendingIds.contains(reservation.getExecutionId());
+        return turnDeadlinesBySuspendingId.containsKey(reservation.getExecutionId());
     }
 
     List<Long> listSuspendingIds() {
-        return List.copyOf(suspendingIds);
+        return List.copyOf(turnDeadlinesBySuspendingId.keySet());
     }
 
     void removeExecution(Reservation reservation) {
         getDigest(reservation).digest -= computeHash(progressById.remove(reservation.getExecutionId()));
         observationsById.remove(reservation.getExecutionId());
-        suspendingIds.remove(reservation.getExecutionId());
+        turnDeadlinesBySuspendingId.remove(reservation.getExecutionId());
         if (followsPreparedRelocation(reservation)) {
             relocatedIdsByHoldId.remove(reservation.getHoldId());
         }

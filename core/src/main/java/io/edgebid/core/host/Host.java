@@ -3,6 +3,7 @@ package io.edgebid.core.host;
 import io.edgebid.core.leader.LeaderContext;
 import io.edgebid.core.lease.SiteLeaseHolder;
 import io.edgebid.core.ledger.ReservationTable;
+import io.edgebid.core.model.Formats;
 import io.edgebid.core.proto.Attempt;
 import io.edgebid.core.proto.CheckpointRequest;
 import io.edgebid.core.proto.Confirm;
@@ -123,7 +124,10 @@ public final class Host {
             if (!context.isLocal(origin)) {
                 confirmed.setGroupNonce(context.getLedger().getGroupNonce());
             }
-            confirmed.setFirstEpoch(confirm.getFirstEpoch());
+            confirmed
+                    .setFirstEpoch(confirm.getFirstEpoch())
+                    .setStateStore(
+                            confirm.getStateStore() && context.getLedger().hasFormat(Formats.RELEASE_0_6));
             if (confirm.hasFailures()) {
                 confirmed.setFailures(confirm.getFailures());
             }
@@ -164,7 +168,7 @@ public final class Host {
             } else if (suspend.getRefusable() && !supervisor.isStopReversible(reservation)) {
                 supervisor.requestDecision(reservation);
             } else {
-                supervisor.suspend(reservation);
+                supervisor.suspend(reservation, suspend.getTurnTimeoutNanos());
             }
         } else if (reservation.getState() == ReservationState.RESERVATION_STATE_SUSPENDED
                 && suspend.getEpoch() > reservation.getEpoch()) {

@@ -1,6 +1,7 @@
 package io.edgebid.core.host;
 
 import io.edgebid.core.ledger.ReservationTable;
+import io.edgebid.core.model.Checkpoints;
 import io.edgebid.core.model.FencingToken;
 import io.edgebid.core.proto.ExecutionPhase;
 import io.edgebid.core.proto.ExecutionStatus;
@@ -45,9 +46,7 @@ final class PlacementStatuses {
                     .setFencingToken(FencingToken.of(reservation.getEpoch(), reservation.getStartCount()))
                     .setEndpoint(progress.getEndpoint())
                     .addAllDeviceIds(reservation.getDeviceIdsList())
-                    .setCheckpoint(progress.getCheckpoint().toBuilder()
-                            .clearState()
-                            .clearBlob()
+                    .setCheckpoint(Checkpoints.clearState(progress.getCheckpoint().toBuilder())
                             .clearVersions());
         }
         PlacementPhase phase = switch (reservation.getState()) {
@@ -63,7 +62,7 @@ final class PlacementStatuses {
         }
         status.setPhase(phase).setCheckpoint(reservation.getCheckpoint());
         if (phase == PlacementPhase.PLACEMENT_PHASE_CONFIRMED) {
-            status.getCheckpointBuilder().clearState().clearBlob().clearVersions();
+            Checkpoints.clearState(status.getCheckpointBuilder()).clearVersions();
         }
         return status;
     }

@@ -96,7 +96,8 @@ final class Relocator {
                         running.getFailures(),
                         selector.getRestores().getRestoreMs(running)));
         if (executions.mayProduceResults(running)
-                && selector.getRestores().estimateReadiness(hold).preparationRequired()) {
+                && (running.getCheckpoint().hasStored()
+                        || selector.getRestores().estimateReadiness(hold).preparationRequired())) {
             Relocation relocation = new Relocation(
                     cause, cutoverNanos, Precopy.start(context.generateId(), SavedState.of(running.getCheckpoint())));
             relocationsByExecutionId.put(running.getExecutionId(), relocation);

@@ -107,7 +107,10 @@ public final class StateSender {
                 }
                 PlacementStatus status = describe.apply(reservation);
                 relayIfSilent(origin, status);
-                if (rotating && (!status.getCheckpoint().getState().isEmpty() || status.hasFailures())) {
+                if (rotating
+                        && ((Checkpoints.hasState(status.getCheckpoint())
+                                        && !status.getCheckpoint().hasBlob())
+                                || status.hasFailures())) {
                     context.send(origin, SiteMessage.newBuilder().setStatus(status));
                 }
             }

@@ -8,6 +8,7 @@ import io.edgebid.core.model.FrameLimits;
 import io.edgebid.core.model.Timing;
 import io.edgebid.core.proto.Assignment;
 import io.edgebid.core.proto.Frame;
+import io.edgebid.core.proto.Generation;
 import io.edgebid.core.proto.LeaseId;
 import io.edgebid.core.proto.ModelCatalog;
 import io.edgebid.core.proto.ModelInstruction;
@@ -15,6 +16,7 @@ import io.edgebid.core.proto.Reservation;
 import io.edgebid.core.proto.SiteLeaseDuration;
 import io.edgebid.core.proto.StopExecution;
 import io.edgebid.core.proto.StopReason;
+import io.edgebid.core.proto.StoredState;
 import io.edgebid.core.proto.TakeCheckpoint;
 import io.edgebid.core.proto.WorkerCommand;
 import io.edgebid.core.proto.WorkerReport;
@@ -59,7 +61,7 @@ public final class WorkerCommands {
             return;
         }
         WorkerSession session = sessionsByMachine.get(assignment.getMachine());
-        if (!reserveBytes(session, assignment)) {
+        if (!canRestore(session, assignment) || !reserveBytes(session, assignment)) {
             return;
         }
         if (assignment.hasLease()) {
@@ -73,7 +75,7 @@ public final class WorkerCommands {
     /** The caller repeats this until the worker has accepted the revision. */
     public void prepareExecution(Assignment assignment) {
         WorkerSession session = sessionsByMachine.get(assignment.getMachine());
-        if (reserveBytes(session, assignment)) {
+        if (canRestore(session, assignment) && reserveBytes(session, assignment)) {
             assignedMachines.add(assignment.getMachine());
             getCommand(session).addPreparations(assignment);
         }
@@ -94,6 +96,25 @@ public final class WorkerCommands {
         command.addStops(StopExecution.newBuilder()
                 .setExecutionId(reservation.getExecutionId())
                 .setReason(reason));
+    }
+
+    /** Suspends the execution once the rest of its state can be sent to its winner at once. */
+    public void stopExecutionInTurn(Reservation reservation) {
+        WorkerSession session = sessionsByMachine.get(reservation.getMachine());
+        expectReport(session);
+        getImmediateCommand(session)
+                .addStops(StopExecution.newBuilder()
+                        .setExecutionId(reservation.getExecutionId())
+                        .setAwaitsTurn(true));
+    }
+
+    public void removeStateCopies(int node, List<StoredState> copies) {
+        WorkerSession session = sessionsByNode.get(node);
+        if (session != null) {
+            context.sendToNode(
+                    node,
+                    toFrame(session.incarnation, WorkerCommand.newBuilder().addAllObsoleteCopies(copies)));
+        }
     }
 
     /** Returns the machines that have been given a task since the last call, and so need memory for it. */
@@ -194,10 +215,18 @@ public final class WorkerCommands {
         for (LeaseId lease : session.siteLeases) {
             long durationNanos = Timing.subtractDrift(siteLeases.getExpiryNanos(lease) - session.reportReceiptNanos);
             if (durationNanos > 0) {
-                command.addSiteLeases(
-                        SiteLeaseDuration.newBuilder().setLease(lease).setDurationNanos(durationNanos));
+                Generation generation = context.getLedger().findHeldGeneration(lease.getOrigin());
+                command.addSiteLeases(SiteLeaseDuration.newBuilder()
+                        .setLease(lease)
+                        .setDurationNanos(durationNanos)
+                        .addAllWitnesses(generation == null ? List.of() : generation.getWitnessesList()));
             }
         }
+    }
+
+    /** A worker of release 0.5.0 would start the task without a stored state. */
+    private static boolean canRestore(WorkerSession session, Assignment assignment) {
+        return !session.lacksStateStore || !assignment.getCheckpoint().hasStored();
     }
 
     private static boolean reserveBytes(WorkerSession session, Assignment assignment) {

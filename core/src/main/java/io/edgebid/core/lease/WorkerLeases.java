@@ -3,6 +3,7 @@ package io.edgebid.core.lease;
 import static java.util.Objects.requireNonNull;
 
 import io.edgebid.core.leader.LeaderContext;
+import io.edgebid.core.model.Formats;
 import io.edgebid.core.model.Machine;
 import io.edgebid.core.model.Quorum;
 import io.edgebid.core.model.Timing;
@@ -204,6 +205,12 @@ public final class WorkerLeases {
     public boolean lacksFormat(int machine, int formatVersion) {
         WorkerSession session = sessionsByMachine.get(machine);
         return session.reportReceiptNanos != Timing.NEVER && session.formatVersion < formatVersion;
+    }
+
+    /** Returns whether the site can take a task whose state is in the state store, as far as its workers have reported. */
+    public boolean hasStateStores() {
+        return context.getLedger().hasFormat(Formats.RELEASE_0_6)
+                && sessionsByNode.values().stream().noneMatch(session -> session.lacksStateStore);
     }
 
     /** Returns whether the machine has had time to answer this leader and has not. */

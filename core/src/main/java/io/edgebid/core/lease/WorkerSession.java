@@ -1,5 +1,6 @@
 package io.edgebid.core.lease;
 
+import io.edgebid.core.model.Formats;
 import io.edgebid.core.model.Timing;
 import io.edgebid.core.proto.CatalogStatus;
 import io.edgebid.core.proto.LeaseId;
@@ -39,6 +40,7 @@ final class WorkerSession {
     boolean digestMatched;
     boolean runsProcesses;
     int formatVersion;
+    boolean lacksStateStore;
     /** Empty if the node can run any model. */
     List<String> models = List.of();
 
@@ -94,6 +96,7 @@ final class WorkerSession {
         models = report.getModelsList();
         runsProcesses = report.getRunsProcesses();
         formatVersion = report.getFormatVersion();
+        lacksStateStore = formatVersion < Formats.RELEASE_0_6 || report.getLacksStateStore();
         maxExecutionCount = toLimit(report.getMaxExecutionCount());
         maxAdmittedCount = toLimit(report.getMaxAdmittedCount());
         modelServers = report.getModelServersList();

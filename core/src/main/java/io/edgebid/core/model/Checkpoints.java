@@ -10,9 +10,9 @@ import java.util.stream.Stream;
 
 /** The limits of a checkpoint, and the rules by which a host and an origin replace a stored one. */
 public final class Checkpoints {
-    /** The largest state that a message or a ledger row contains. A larger one is a blob. */
+    /** The largest state that a message or a ledger row contains. A larger one is in the state store. */
     public static final int MAX_INLINE_BYTES = 4096;
-    /** The largest state of a task. */
+    /** The largest state that a node has in its heap: one that is reported in a line, or that is a blob. */
     public static final int MAX_STATE_BYTES = 1 << 20;
 
     /**
@@ -22,12 +22,16 @@ public final class Checkpoints {
     public static final String TOO_LARGE_ERROR =
             "the latest checkpoint was dropped: it has more than 1048576 bytes, so the task is not moved";
 
+    /** Begins the error of a task whose state its node's store has refused, and which no planned move may stop either. */
+    public static final String NOT_STORED_ERROR_PREFIX =
+            "the latest checkpoint was not stored, so the task is not moved: ";
+
     public static final String LATE_STATE_ERROR =
             "it restarted from an older checkpoint, since its last state was on a node that was down or cut off";
 
     public static final String COPY_DELAY_ERROR =
             "its origin's copy of its checkpoint is behind, so the loss of its host"
-                    + " may lose more than 10 s: large checkpoints exceed the host's checkpoint_rate_mbps, or a link or disk is slow";
+                    + " may lose more than 10 s: a link or disk is slow, or its state changes faster than checkpoint_rate_mbps";
 
     /** What is left of the 10 s after the interval between a task's blobs, their copies at the host, and a renewal. */
     public static final long MAX_COPY_DELAY = Timing.fromMillis(5000);
@@ -52,20 +56,31 @@ public final class Checkpoints {
     }
 
     public static boolean isTooLarge(String checkpointError) {
-        return checkpointError.equals(TOO_LARGE_ERROR);
+        return checkpointError.equals(TOO_LARGE_ERROR) || checkpointError.startsWith(NOT_STORED_ERROR_PREFIX);
     }
 
     public static boolean hasState(Checkpoint checkpoint) {
-        return checkpoint.hasBlob() || !checkpoint.getState().isEmpty();
+        return checkpoint.hasStored()
+                || checkpoint.hasBlob()
+                || !checkpoint.getState().isEmpty();
     }
 
     /** Statuses can arrive out of order, and most have no state. */
     public static boolean hasNewerState(Checkpoint reported, Checkpoint stored) {
+        if (hasSameKey(reported, stored)) {
+            return StateReferences.isNewer(
+                    reported.getStored().getState(), stored.getStored().getState());
+        }
         return hasState(reported)
                 && !hasSameState(reported, stored)
                 && (hasComparableVersions(reported, stored)
                         ? VERSION_ORDER.compare(getVersion(reported), getVersion(stored)) > 0
                         : reported.getElapsedMs() > stored.getElapsedMs());
+    }
+
+    private static boolean hasSameKey(Checkpoint first, Checkpoint second) {
+        return first.hasStored()
+                && first.getStored().getKey().equals(second.getStored().getKey());
     }
 
     /** The same for the state of an execution that has been replaced, whose running time alone proves nothing. */
@@ -104,7 +119,9 @@ public final class Checkpoints {
     }
 
     public static boolean hasSameState(Checkpoint first, Checkpoint second) {
-        return first.getState().equals(second.getState()) && first.getBlob().equals(second.getBlob());
+        return first.getState().equals(second.getState())
+                && first.getBlob().equals(second.getBlob())
+                && first.getStored().equals(second.getStored());
     }
 
     /** Returns {@code reported}, with the stored state if it has none. */
@@ -152,8 +169,11 @@ public final class Checkpoints {
                 continuedMs = earlier.getElapsedMs();
             }
         }
-        return !(hasState(late) && hasSameState(late, stored))
-                && version.getElapsedMs() - continuedMs > (version.getIsFinal() ? 0 : MAX_LOSS_MS);
+        boolean sameContent = hasSameKey(late, stored)
+                ? StateReferences.hasSameContent(
+                        late.getStored().getState(), stored.getStored().getState())
+                : hasState(late) && hasSameState(late, stored);
+        return !sameContent && version.getElapsedMs() - continuedMs > (version.getIsFinal() ? 0 : MAX_LOSS_MS);
     }
 
     /** Returns whether the status has the last state of an execution. */
@@ -161,6 +181,11 @@ public final class Checkpoints {
         return status.getPhase() == PlacementPhase.PLACEMENT_PHASE_COMPLETED
                 || status.getPhase() == PlacementPhase.PLACEMENT_PHASE_SUSPENDED
                 || status.getPhase() == PlacementPhase.PLACEMENT_PHASE_RETURNED;
+    }
+
+    /** Keeps the running time and the versions. */
+    public static Checkpoint.Builder clearState(Checkpoint.Builder checkpoint) {
+        return checkpoint.clearState().clearStored().clearBlob();
     }
 
     public static PlacementStatus removeBlob(PlacementStatus status) {

@@ -12,6 +12,7 @@ public enum DropCause {
     STATE_AWAITED("the task waits for its last state from a witness"),
     VERSION_COMPLETED("the version that it prepared has completed"),
     STATE_OVERSIZED("the checkpoint is too large for the winner"),
+    NO_STATE_STORE("the winner has a node of release 0.5.0, which cannot take the state"),
     NO_FORWARDING_UPLINK("the origin has no uplink left for forwarding_mbps"),
     ORIGIN_SHUTDOWN("the origin is shutting down, and no witness would renew the lease"),
     REPLACED("a later request replaces the move"),

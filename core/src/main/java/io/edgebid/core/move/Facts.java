@@ -34,6 +34,9 @@ public interface Facts {
 
     SavedState getSavedState();
 
+    /** Returns whether the site is known to be unable to take a {@linkplain SavedState#stored stored} state. */
+    boolean lacksStateStore(String site);
+
     /** Returns whether a newer state is on its way from a witness or an earlier host. */
     boolean isFetchingState();
 

@@ -150,7 +150,10 @@ public final class TaskReconciler {
         if (!getTask().isPreparing()) {
             precopy = null;
             minCutoverNanos = Long.MAX_VALUE;
-            cutoverNanos = pendingMove == null ? Timing.NEVER : cutoverNanos;
+            // It also ends the wait of a task with a stored state for its turn to stop.
+            boolean kept = pendingMove != null
+                    || (handover != null && facts.getSavedState().stored());
+            cutoverNanos = kept ? cutoverNanos : Timing.NEVER;
         }
         versionCompleted &= getTask().isUpdating();
         instructHosts();
@@ -395,7 +398,10 @@ public final class TaskReconciler {
         if (current == null) {
             endSearch(winner, /* preparing= */ false);
             startEpoch(winner);
-        } else if (preparable && (award.readiness().preparationRequired() || mustPrepare(won, winner))) {
+        } else if (preparable
+                && (award.readiness().preparationRequired()
+                        || facts.getSavedState().stored()
+                        || mustPrepare(won, winner))) {
             cutoverNanos = deadlineNanos;
             minCutoverNanos =
                     Cutovers.isSlow(readyNanos) ? nowNanos + Cutovers.computeMaxPreparation(readyNanos) : Timing.NEVER;
@@ -589,6 +595,9 @@ public final class TaskReconciler {
         }
         if (!isLocal(winner) && facts.isShutdownEndingRemoteLease(winner.spec())) {
             return DropCause.ORIGIN_SHUTDOWN;
+        }
+        if (facts.lacksStateStore(winner.getSite()) && facts.getSavedState().stored()) {
+            return DropCause.NO_STATE_STORE;
         }
         return facts.canForward(winner, current) ? null : DropCause.NO_FORWARDING_UPLINK;
     }
@@ -873,7 +882,9 @@ public final class TaskReconciler {
         }
         Allocation winner = handover == null ? current : handover.winner();
         boolean committed = winner.hasReached(Phase.COMMITTED);
-        boolean slow = handover != null || facts.getSavedState().large();
+        boolean slow = handover != null
+                || facts.getSavedState().large()
+                || facts.getSavedState().stored();
         boolean longWait =
                 getTask().isPreparing() || (handover != null && facts.getMachineState(current) == MachineState.ABSENT);
         long sentNanos = requestAge.firstSentNanos();

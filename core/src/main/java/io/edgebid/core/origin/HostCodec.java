@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.edgebid.core.leader.LeaderContext;
 import io.edgebid.core.lease.SiteLeaseGrantor;
+import io.edgebid.core.lease.WorkerLeases;
 import io.edgebid.core.ledger.TaskTable;
 import io.edgebid.core.model.Cutovers;
 import io.edgebid.core.model.Formats;
@@ -21,6 +22,7 @@ import io.edgebid.core.move.Input.Service;
 import io.edgebid.core.move.Input.Suspended;
 import io.edgebid.core.peer.PeerTable;
 import io.edgebid.core.proto.Attempt;
+import io.edgebid.core.proto.Checkpoint;
 import io.edgebid.core.proto.CheckpointRequest;
 import io.edgebid.core.proto.Confirm;
 import io.edgebid.core.proto.LeaseGrant;
@@ -37,7 +39,7 @@ import io.edgebid.core.proto.Suspend;
 import io.edgebid.core.proto.TaskRecord;
 
 /** Translates a host's statuses into inputs of the reconciler, and its commands into messages. */
-record HostCodec(LeaderContext context, PeerTable peers, SiteLeaseGrantor leases) {
+record HostCodec(LeaderContext context, PeerTable peers, WorkerLeases workers, SiteLeaseGrantor leases) {
     static Input.Status decodeStatus(String site, PlacementStatus status, boolean stale) {
         long runningTimeMs = status.getCheckpoint().getElapsedMs();
         PreparationStatus preparation = status.getPreparation();
@@ -96,13 +98,12 @@ record HostCodec(LeaderContext context, PeerTable peers, SiteLeaseGrantor leases
                         Prepare.newBuilder().setAttempt(attempt).setRevision(revision);
                 if (revision != 0) {
                     Placement winner = task.getPreparation().getWinner();
+                    Checkpoint latest = Placements.findLatestCheckpoint(context, task);
                     prepare.setParameters((winner.hasSpec() ? winner.getSpec() : task.getSpec()).getParameters())
                             .setCheckpoint(
                                     withLargeState
-                                            ? task.getCheckpoint()
-                                            : task.getCheckpoint().toBuilder()
-                                                    .clearBlob()
-                                                    .build());
+                                            ? latest
+                                            : latest.toBuilder().clearBlob().build());
                 }
                 LeaseGrant grant = leases.createGrant(host);
                 if (grant == null && !context.isLocal(host)) {
@@ -129,12 +130,14 @@ record HostCodec(LeaderContext context, PeerTable peers, SiteLeaseGrantor leases
                         .setAttempt(attempt)
                         .setEpoch(epoch)
                         .setRefusable(unlessIrreversible)
-                        .setUnlessReady(unlessReady));
+                        .setUnlessReady(unlessReady)
+                        .setTurnTimeoutNanos(computeTurnTimeoutNanos(task)));
             case Command.Confirm(Allocation.Id _, long epoch) -> {
                 Confirm.Builder confirm = Confirm.newBuilder()
                         .setAttempt(attempt)
                         .setEpoch(epoch)
                         .setFirstEpoch(task.getFirstEpoch())
+                        .setStateStore(workers.hasStateStores() && peers.hasStateStores())
                         .setOriginLeaseId(task.getPlacement().getOriginLeaseId())
                         .setParameters(task.getSpec().getParameters())
                         .setCheckpoint(task.getCheckpoint());
@@ -155,6 +158,17 @@ record HostCodec(LeaderContext context, PeerTable peers, SiteLeaseGrantor leases
             }
         }
         context.send(host, message);
+    }
+
+    /** A task whose winner has its stored state may keep working until the deadline, while the link is busy. */
+    private long computeTurnTimeoutNanos(TaskRecord task) {
+        return task.hasPreparation()
+                        && !task.getPreparation().getForced()
+                        && !task.getVersionCompleted()
+                        && !leases.isRevoked(task.getPlacement().getSite())
+                        && Placements.findLatestCheckpoint(context, task).hasStored()
+                ? Math.max(0, context.getLedger().getTasks().getCutoverNanos(task) - context.getNowNanos())
+                : 0;
     }
 
     /** The witnesses keep a task running while the link to its host is down, so they must also be able to stop it. */

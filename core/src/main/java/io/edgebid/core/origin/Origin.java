@@ -81,7 +81,7 @@ public final class Origin implements SiteLeaseGrantor.Listener {
         this.driver = new ReconcilerDriver(
                 context,
                 codec,
-                new HostCodec(context, peers, leases),
+                new HostCodec(context, peers, workers, leases),
                 row -> new OriginFacts(context, peers, leases, workers, manager, forwarding, stateFetches, row),
                 writer,
                 stateFetches,

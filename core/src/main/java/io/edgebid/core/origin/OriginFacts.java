@@ -61,7 +61,14 @@ record OriginFacts(
 
     @Override
     public SavedState getSavedState() {
-        return SavedState.of(row.getCheckpoint());
+        return SavedState.of(Placements.findLatestCheckpoint(context, row));
+    }
+
+    @Override
+    public boolean lacksStateStore(String site) {
+        return context.isLocal(site)
+                ? !workers.hasStateStores()
+                : peers.getPeer(site).lacksStateStore();
     }
 
     @Override

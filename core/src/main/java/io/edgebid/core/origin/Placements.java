@@ -1,12 +1,16 @@
 package io.edgebid.core.origin;
 
+import io.edgebid.core.leader.LeaderContext;
+import io.edgebid.core.ledger.Ledger;
 import io.edgebid.core.ledger.TaskCounts;
 import io.edgebid.core.model.Checkpoints;
 import io.edgebid.core.proto.Attempt;
+import io.edgebid.core.proto.Checkpoint;
 import io.edgebid.core.proto.Placement;
 import io.edgebid.core.proto.PlacementPhase;
 import io.edgebid.core.proto.PlacementStatus;
 import io.edgebid.core.proto.Release;
+import io.edgebid.core.proto.Reservation;
 import io.edgebid.core.proto.SiteMessage;
 import io.edgebid.core.proto.TaskRecord;
 import io.edgebid.core.proto.TaskRecordOrBuilder;
@@ -123,5 +127,22 @@ public final class Placements {
                 .setFencingToken(placement.getFencingToken())
                 .setCheckpoint(Checkpoints.raiseElapsed(task.getCheckpoint(), placement.getRunningTimeMs()))
                 .build();
+    }
+
+    /** Returns the task's checkpoint, or the stored state that its reservation alone names while it runs at its origin. */
+    public static Checkpoint findLatestCheckpoint(LeaderContext context, TaskRecord task) {
+        return findLatestCheckpoint(context.getLedger(), context.getSiteId(), task);
+    }
+
+    /** The same for any replica of the ledger of {@code origin}. */
+    public static Checkpoint findLatestCheckpoint(Ledger ledger, String origin, TaskRecord task) {
+        Reservation local = origin.equals(task.getPlacement().getSite())
+                ? ledger.getReservations().findByHoldId(task.getPlacement().getHoldId())
+                : null;
+        return local != null
+                        && local.getCheckpoint().hasStored()
+                        && Checkpoints.hasNewerState(local.getCheckpoint(), task.getCheckpoint())
+                ? local.getCheckpoint()
+                : task.getCheckpoint();
     }
 }

@@ -15,6 +15,7 @@ import io.edgebid.core.state.InlineStateQueue;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
@@ -35,11 +36,17 @@ public final class EnvelopeRouter {
     private final LeaderContext context;
     private final PeerTable peers;
     private final Function<String, LoadReport> reportSupplier;
+    private final BooleanSupplier hasStateStores;
     private final InlineStateQueue states = new InlineStateQueue();
     /** The sites that have sent states, and wait for an echo before they send more. */
     private final Set<String> unacknowledgedSites = new LinkedHashSet<>();
 
-    public EnvelopeRouter(LeaderContext context, PeerTable peers, Function<String, LoadReport> reportSupplier) {
+    public EnvelopeRouter(
+            LeaderContext context,
+            PeerTable peers,
+            Function<String, LoadReport> reportSupplier,
+            BooleanSupplier hasStateStores) {
+        this.hasStateStores = hasStateStores;
         this.context = context;
         this.peers = peers;
         this.reportSupplier = reportSupplier;
@@ -106,6 +113,7 @@ public final class EnvelopeRouter {
                 .setLeader(context.getNode().index())
                 .addAllVoters(voters.get())
                 .setFormatVersion(context.getLedger().getFormatVersion())
+                .setLacksStateStore(!hasStateStores.getAsBoolean())
                 .setRadiusNanos(peers.getOwnRadiusNanos());
         // The next leader may lack a nonce that has not committed, and would take its positions for lost.
         if (context.getCommittedPosition().getGroupNonce() != 0) {
@@ -186,6 +194,7 @@ public final class EnvelopeRouter {
                         DRAIN,
                         CLAIMS,
                         RELAYED_STATUS,
+                        STATE_AUDIT,
                         BODY_NOT_SET -> {}
             }
         }

@@ -1,5 +1,6 @@
 package io.edgebid.core.peer;
 
+import io.edgebid.core.model.Formats;
 import io.edgebid.core.model.Models;
 import io.edgebid.core.model.Site;
 import io.edgebid.core.model.Timing;
@@ -30,6 +31,7 @@ public final class Peer {
     private int leader;
     private long radiusNanos;
     private int formatVersion;
+    private boolean lacksStateStore;
     private long groupNonce;
     private long echoTerm;
     private LeaderTime latestTime = LeaderTime.getDefaultInstance();
@@ -115,6 +117,11 @@ public final class Peer {
     /** Returns whether the site has said that it understands what ledger format {@code version} added to the protocol. */
     public boolean hasFormat(int version) {
         return formatVersion >= version;
+    }
+
+    /** Returns whether the site is known to have a node that cannot take a state from the state store. */
+    public boolean lacksStateStore() {
+        return lacksStateStore || (formatVersion != 0 && !hasFormat(Formats.RELEASE_0_6));
     }
 
     /** Returns the id of the site's group of voters; 0 if it has not stated one. */
@@ -216,6 +223,7 @@ public final class Peer {
             receivedSequenceNumber = 0;
             gapReported = envelope.getGapSeen();
             formatVersion = envelope.getFormatVersion();
+            lacksStateStore = envelope.getLacksStateStore();
             groupNonce = envelope.getPosition().getGroupNonce();
             echoTerm = envelope.getEcho().getTerm();
             radiusNanos = envelope.getRadiusNanos();

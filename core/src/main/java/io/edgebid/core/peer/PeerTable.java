@@ -80,6 +80,16 @@ public final class PeerTable {
         return peer.getBaseReplyTimeout() + 2 * queueingDelayNanos;
     }
 
+    /** Returns whether no site to which a task could move is known to lack a state store. */
+    public boolean hasStateStores() {
+        for (Peer peer : getCandidates()) {
+            if (peer.lacksStateStore()) {
+                return false;
+            }
+        }
+        return true;
+    }
+
     public boolean isSilent(Peer peer) {
         return peer.getSilenceNanos(context.getNowNanos()) > getReplyTimeout(peer);
     }

@@ -80,6 +80,16 @@ public final class CongestionWindow<P> {
         return getFreeBytes(peer, nowNanos) >= frameBytes;
     }
 
+    public long getWindowBytes(long nowNanos) {
+        resetIfDue(nowNanos);
+        return (long) windowBytes;
+    }
+
+    /** Returns whether the window still doubles, and so says little about the link's rate. */
+    public boolean isInSlowStart() {
+        return windowBytes < slowStartLimitBytes;
+    }
+
     /** Frames to a peer that has stopped acknowledging count only against that peer. */
     public long getFreeBytes(@Nullable P peer, long nowNanos) {
         resetIfDue(nowNanos);

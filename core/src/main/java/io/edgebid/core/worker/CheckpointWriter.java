@@ -3,34 +3,65 @@ package io.edgebid.core.worker;
 import com.google.protobuf.ByteString;
 import io.edgebid.core.model.Checkpoints;
 import io.edgebid.core.model.Timing;
+import io.edgebid.core.proto.Assignment;
 import io.edgebid.core.proto.BlobReference;
 import io.edgebid.core.proto.Checkpoint;
+import io.edgebid.core.proto.StoredState;
+import io.edgebid.core.state.StateStore;
+import java.util.Objects;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
-/** Turns the states of one execution into checkpoints: a small one as it is, and a large one once it is a blob. */
+/**
+ * Turns the states of one execution into checkpoints: a small one as it is, and a large one once it is in the state store. It is
+ * a blob instead if the city has a node of release 0.5.0, or if the store fails.
+ */
 final class CheckpointWriter {
     /** Every fourth periodic checkpoint. The rest of the 10 s that a crash may lose is for the way to the origin. */
-    private static final long BLOB_INTERVAL = Timing.fromMillis(3500);
+    private static final long LARGE_STATE_INTERVAL = Timing.fromMillis(3500);
 
-    private final BlobStore store;
-
+    private final BlobStore blobs;
+    private final RunningTime runningTime;
     private final LongConsumer onWritten;
-    /** The newest state that a status can have: at most one of these two. */
+    private @Nullable StateSaver saver;
+    /** The newest state that a status can have, unless the saver has one: at most one of these two. */
     private ByteString inlineState = ByteString.EMPTY;
 
     private @Nullable BlobReference blob;
     /** The newest state that has been taken, which may still be being written. */
     private ByteString takenState = ByteString.EMPTY;
+    /** That of the latest checkpoint that was created. */
+    private @Nullable StoredState reportedPointer;
 
-    private boolean writing;
+    private boolean writingBlob;
+    /** A status waits for the saver. Otherwise its result leaves with the next heartbeat. */
+    private boolean awaited;
+
+    private boolean finalStateTaken;
+    private boolean hasOwnState;
     private long writeNanos = Timing.NEVER;
 
-    /** {@code onWritten} gets the time whenever the write of a blob has ended. */
-    CheckpointWriter(BlobStore store, LongConsumer onWritten) {
-        this.store = store;
-
+    /**
+     * @param states null if the node has no state store
+     * @param onWritten gets the time whenever a write that was waited for has ended
+     */
+    CheckpointWriter(
+            BlobStore blobs,
+            @Nullable TaskStateStore states,
+            Assignment assignment,
+            RunningTime runningTime,
+            LongConsumer onWritten) {
+        this.blobs = blobs;
+        this.runningTime = runningTime;
         this.onWritten = onWritten;
+        if (states != null && assignment.getStateStore()) {
+            saver = new StateSaver(states, assignment, runningTime, nowNanos -> {
+                if (awaited) {
+                    awaited = false;
+                    onWritten.accept(nowNanos);
+                }
+            });
+        }
     }
 
     /** Replaces a state that cannot be stored with an error that says why. */
@@ -40,28 +71,148 @@ final class CheckpointWriter {
                 : progress;
     }
 
-    /** Takes a running execution's state, unless it is large and the previous large one is recent. */
+    /** Returns why the store lacks a copy that it should have, or an empty string. */
+    String describeError() {
+        // A state in the heap is about to become a blob instead.
+        return saver == null || saver.isFailing(Timing.NEVER) ? "" : saver.describeError();
+    }
+
+    /** Returns whether the task has reported a state since it started, which is now its checkpoint. */
+    boolean hasOwnCheckpoint() {
+        return hasOwnState && (blob != null || !inlineState.isEmpty() || reportedPointer != null);
+    }
+
+    boolean usesStore() {
+        return saver != null && saver.isInUse();
+    }
+
+    boolean hasUnreportedPointer() {
+        return saver != null && !Objects.equals(saver.findPointer(), reportedPointer);
+    }
+
+    /** Takes a ready execution's state, unless it is large and the previous large one is recent. */
     void offerState(ByteString state, long nowNanos) {
-        if (state.size() <= Checkpoints.MAX_INLINE_BYTES || nowNanos - writeNanos >= BLOB_INTERVAL) {
-            var _ = takeState(state, nowNanos);
+        if ((state.size() <= Checkpoints.MAX_INLINE_BYTES && !usesStore())
+                || nowNanos - writeNanos >= LARGE_STATE_INTERVAL) {
+            var _ = writeState(state, nowNanos);
+        }
+    }
+
+    /** Has a task that reports no new state still get copies at its current replicas. */
+    void refreshHolders() {
+        if (saver != null) {
+            saver.refreshHolders();
+        }
+    }
+
+    void takeFile(TaskExecutor.AnnouncedState announced) {
+        if (saver == null || finalStateTaken) {
+            announced.onSaved().run();
+        } else {
+            hasOwnState = true;
+            takenState = ByteString.EMPTY;
+            saver.saveFile(announced);
         }
     }
 
     /** Returns whether {@link #createCheckpoint} now has this state. If not, call it again once a write has ended. */
     boolean takeState(ByteString state, long nowNanos) {
-        if (writing || state.isEmpty() || state.equals(takenState)) {
-            return !writing;
+        awaited = !writeState(state, nowNanos);
+        return !awaited;
+    }
+
+    /** The same for the last state. Without {@code awaitCopy}, it does not wait until another node has it. */
+    boolean takeFinalState(ByteString state, boolean awaitCopy, long nowNanos) {
+        if (!finalStateTaken && saver != null) {
+            finalStateTaken = true;
+            saver.beginEnd(awaitCopy);
+            if (isNew(state) && requiresStore(state)) {
+                saveBytes(saver, state, /* isFinal= */ true, nowNanos);
+            } else {
+                saver.saveUnchanged(/* isFinal= */ true);
+            }
+        }
+        return takeState(state, nowNanos);
+    }
+
+    /** Saves the current state for a winner, even if it has not changed. */
+    void saveForCutover(ByteString state, long nowNanos) {
+        if (saver == null || finalStateTaken) {
+            return;
+        }
+        if (isNew(state)) {
+            saveBytes(saver, state, /* isFinal= */ false, nowNanos);
+        } else if (saver.isSettled() || !state.isEmpty()) {
+            saver.saveUnchanged(/* isFinal= */ false);
+        }
+    }
+
+    void startCutover(StateStore.MovingTask task) {
+        if (saver == null) {
+            task.requestStop();
+        } else {
+            saver.startCutover(task);
+        }
+    }
+
+    void close() {
+        if (saver != null) {
+            saver.end();
+        }
+    }
+
+    Checkpoint createCheckpoint() {
+        Checkpoint stored = saver == null ? null : saver.createCheckpoint();
+        if (stored != null) {
+            reportedPointer = stored.getStored();
+            return stored;
+        }
+        // The running time only compares states, and a digest compares as its state does.
+        return blob == null
+                ? runningTime.createCheckpoint(usesStore() ? ByteString.EMPTY : inlineState)
+                : runningTime.createCheckpoint(blob.getSha256()).toBuilder()
+                        .clearState()
+                        .setBlob(blob)
+                        .build();
+    }
+
+    /** See {@link StateSaver#createLocalCheckpoint}. */
+    @Nullable
+    Checkpoint createLocalCheckpoint() {
+        return saver == null ? null : saver.createLocalCheckpoint();
+    }
+
+    @Nullable
+    BlobReference getBlob() {
+        return blob;
+    }
+
+    private boolean writeState(ByteString state, long nowNanos) {
+        if (saver != null && !state.isEmpty() && saver.isFailing(nowNanos)) {
+            saver.end();
+            saver = null;
+            takenState = ByteString.EMPTY;
+        }
+        if (saver != null && requiresStore(state)) {
+            if (isNew(state) && !finalStateTaken) {
+                saveBytes(saver, state, /* isFinal= */ false, nowNanos);
+            }
+            return saver.isSettled();
+        }
+        if (writingBlob || !isNew(state)) {
+            return !writingBlob;
         }
         takenState = state;
+        hasOwnState = true;
         if (state.size() <= Checkpoints.MAX_INLINE_BYTES) {
             inlineState = state;
             blob = null;
             return true;
         }
-        writing = true;
+        writingBlob = true;
         writeNanos = nowNanos;
-        store.storeState(state, (written, endNanos) -> {
-            writing = false;
+        blobs.storeState(state, (written, endNanos) -> {
+            writingBlob = false;
             inlineState = ByteString.EMPTY;
             blob = written;
             onWritten.accept(endNanos);
@@ -69,18 +220,19 @@ final class CheckpointWriter {
         return false;
     }
 
-    Checkpoint createCheckpoint(RunningTime runningTime) {
-        // The running time only compares states, and a digest compares as its state does.
-        return blob == null
-                ? runningTime.createCheckpoint(inlineState)
-                : runningTime.createCheckpoint(blob.getSha256()).toBuilder()
-                        .clearState()
-                        .setBlob(blob)
-                        .build();
+    private void saveBytes(StateSaver open, ByteString state, boolean isFinal, long nowNanos) {
+        takenState = state;
+        hasOwnState = true;
+        writeNanos = nowNanos;
+        open.saveBytes(state, isFinal);
     }
 
-    @Nullable
-    BlobReference getBlob() {
-        return blob;
+    private boolean isNew(ByteString state) {
+        return !state.isEmpty() && !state.equals(takenState);
+    }
+
+    /** A task stays in the store once it is there, so that its states keep one order. */
+    private boolean requiresStore(ByteString state) {
+        return usesStore() || state.size() > Checkpoints.MAX_INLINE_BYTES;
     }
 }

@@ -1,10 +1,12 @@
 package io.edgebid.core.worker;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
-import com.google.protobuf.ByteString;
+import io.edgebid.core.model.Checkpoints;
 import io.edgebid.core.proto.Assignment;
 import io.edgebid.core.proto.BlobReference;
+import io.edgebid.core.proto.Checkpoint;
 import io.edgebid.core.proto.ExecutionPhase;
 import io.edgebid.core.proto.ExecutionStatus;
 import io.edgebid.core.proto.StopReason;
@@ -28,13 +30,17 @@ final class ExecutionRunner {
     private static final int ROTATED_STATUS_COUNT = 8;
 
     /** @param expiryNanos the end of its leases so far. After that the leader may have restarted the task elsewhere */
-    private record DeferredStart(Assignment assignment, long expiryNanos) {}
+    private record DeferredStart(
+            Assignment assignment,
+            long expiryNanos,
+            @Nullable StateRestore restore) {}
 
     private final TaskExecutor executor;
     private final ModelCache models;
     private final HeldLeases leases;
     private final PreparationRunner preparations;
     private final BlobStore blobs;
+    private final @Nullable TaskStateStore states;
     private final SavedExecutions saved;
     private final ExecutionListener listener;
     private final LongConsumer onChanged;
@@ -62,6 +68,7 @@ final class ExecutionRunner {
             HeldLeases leases,
             PreparationRunner preparations,
             BlobStore blobs,
+            @Nullable TaskStateStore states,
             SavedExecutions saved,
             ExecutionListener listener,
             LongConsumer onChanged) {
@@ -70,6 +77,7 @@ final class ExecutionRunner {
         this.leases = leases;
         this.preparations = preparations;
         this.blobs = blobs;
+        this.states = states;
         this.saved = saved;
         this.listener = listener;
         this.onChanged = onChanged;
@@ -107,6 +115,7 @@ final class ExecutionRunner {
         for (RunningExecution execution : running.values()) {
             boolean rotated = Math.floorMod(index++ - rotationIndex, running.size()) < ROTATED_STATUS_COUNT;
             if (!hasLeader) {
+
                 statuses.add(execution.describeProgress(/* withState= */ false));
             } else if (!digestMatched || rotated || execution.isHeartbeatDue(nowNanos)) {
                 statuses.add(execution.describeForHeartbeat(nowNanos));
@@ -123,13 +132,20 @@ final class ExecutionRunner {
 
     void step(long nowNanos) {
         remainingKillStepCount = Math.max(0, remainingKillStepCount - 1);
+        if (!deferredStarts.isEmpty()) {
+            // No leader repeats these any more.
+            deferredStarts.values().stream()
+                    .filter(start -> nowNanos >= start.expiryNanos())
+                    .toList()
+                    .forEach(start -> removeDeferredStart(start.assignment().getExecutionId()));
+        }
         stopExpired(nowNanos);
         if (!running.isEmpty()) {
             // One pass, since reading each execution from memory is most of a step's cost.
             List<RunningExecution> changed = new ArrayList<>();
             for (RunningExecution execution : running.values()) {
                 execution.advance(nowNanos, leases.getExpiryNanos(execution.siteLease));
-                if (execution.isComplete() || execution.hasChanged()) {
+                if (execution.isComplete() || execution.hasEnded() || execution.hasChanged()) {
                     changed.add(execution);
                 }
             }
@@ -139,6 +155,9 @@ final class ExecutionRunner {
                     stopExecution(execution.assignment.getExecutionId(), StopReason.STOP_REASON_COMPLETED, nowNanos);
                 } else if (execution.hasChanged()) {
                     queueStatus(execution, nowNanos);
+                } else if (execution.hasEnded()) {
+                    // The store may have stalled.
+                    removeIfEnded(execution, nowNanos);
                 }
             }
         }
@@ -166,7 +185,7 @@ final class ExecutionRunner {
         }
         stopped.remove(executionId);
         saved.forgetExecution(executionId);
-        deferredStarts.remove(executionId);
+        removeDeferredStart(executionId);
     }
 
     /** Stops every execution, and starts no more. */
@@ -207,8 +226,11 @@ final class ExecutionRunner {
         return leaseExpiryCount;
     }
 
-    /** {@code loadedState} is the content of the assignment's blob, if that has been loaded. */
-    private void startExecution(Assignment assignment, @Nullable ByteString loadedState, long nowNanos) {
+    /** {@code restored} is set once a large state has been loaded. */
+    private void startExecution(Assignment requested, StateRestore.@Nullable Result restored, long nowNanos) {
+        Assignment assignment = restored == null
+                ? requested
+                : requested.toBuilder().setCheckpoint(restored.checkpoint()).build();
         long executionId = assignment.getExecutionId();
         RunningExecution execution = running.get(executionId);
         if (execution == null) {
@@ -222,17 +244,18 @@ final class ExecutionRunner {
                 return;
             }
             Assignment resolved = assignment;
-            if (loadedState != null) {
-                resolved = assignment.toBuilder()
-                        .setCheckpoint(assignment.getCheckpoint().toBuilder()
-                                .clearBlob()
-                                .setState(loadedState))
-                        .build();
-            } else if (assignment.getCheckpoint().hasBlob()) {
+            if (restored == null
+                    && (assignment.getCheckpoint().hasBlob()
+                            || assignment.getCheckpoint().hasStored())) {
                 deferStart(assignment, leases.getExpiryNanos(siteLease));
                 return;
             }
-            deferredStarts.remove(executionId);
+            if (restored != null && restored.content() != null) {
+                resolved = assignment.toBuilder()
+                        .setCheckpoint(Checkpoints.clearState(assignment.getCheckpoint().toBuilder())
+                                .setState(restored.content()))
+                        .build();
+            }
             PreparedExecution prepared = preparations.takePreparation(assignment);
             boolean almostReady = prepared != null && prepared.isPrepared();
             long expiryNanos = leases.getExpiryNanos(siteLease);
@@ -240,9 +263,17 @@ final class ExecutionRunner {
             TaskExecutor.Execution started = prepared == null
                     ? startUnprepared(resolved, nowNanos, expiryNanos, onExecutionChanged)
                     : prepared.start(resolved, nowNanos, expiryNanos, onExecutionChanged);
-            CheckpointWriter checkpoints =
-                    new CheckpointWriter(blobs, endNanos -> handleCheckpoint(executionId, endNanos));
-            execution = new RunningExecution(assignment, started, siteLease, checkpoints, nowNanos);
+            RunningTime runningTime = new RunningTime(assignment.getCheckpoint(), assignment.getFencingToken());
+            CheckpointWriter checkpoints = new CheckpointWriter(
+                    blobs, states, assignment, runningTime, endNanos -> handleCheckpoint(executionId, endNanos));
+            execution = new RunningExecution(
+                    assignment,
+                    started,
+                    siteLease,
+                    runningTime,
+                    checkpoints,
+                    restored == null ? "" : restored.loss(),
+                    nowNanos);
             running.put(executionId, execution);
             totals.addTask(assignment);
             trackExpiry(execution);
@@ -266,27 +297,88 @@ final class ExecutionRunner {
     /** The leader repeats a start until it has run, which also repeats a load that failed. */
     private void deferStart(Assignment assignment, long expiryNanos) {
         long executionId = assignment.getExecutionId();
-        BlobReference blob = assignment.getCheckpoint().getBlob();
-        if (deferredStarts.put(executionId, new DeferredStart(assignment, expiryNanos)) != null) {
+        DeferredStart open = deferredStarts.get(executionId);
+        if (open != null && Checkpoints.hasSameState(open.assignment().getCheckpoint(), assignment.getCheckpoint())) {
+            deferredStarts.put(executionId, new DeferredStart(assignment, expiryNanos, open.restore()));
             return;
         }
-        blobs.loadState(blob, (state, nowNanos) -> {
-            DeferredStart start = deferredStarts.remove(executionId);
-            if (start != null
-                    && state != null
-                    && nowNanos < start.expiryNanos()
-                    && start.assignment().getCheckpoint().getBlob().equals(blob)) {
-                stopExpired(nowNanos);
-                startExecution(start.assignment(), state, nowNanos);
-                onChanged.accept(nowNanos);
+        removeDeferredStart(executionId);
+        Checkpoint checkpoint = assignment.getCheckpoint();
+        if (checkpoint.hasStored()) {
+            StateRestore restore = preparations.takeRestore(assignment);
+            deferredStarts.put(executionId, new DeferredStart(assignment, expiryNanos, restore));
+            restore.restoreState(assignment, (result, nowNanos) -> continueStart(assignment, result, nowNanos));
+
+        } else {
+            deferredStarts.put(executionId, new DeferredStart(assignment, expiryNanos, null));
+            blobs.loadState(
+                    checkpoint.getBlob(),
+                    (state, nowNanos) -> continueStart(
+                            assignment,
+                            state == null ? null : new StateRestore.Result(checkpoint, state, "", ""),
+                            nowNanos));
+        }
+    }
+
+    /** {@code restored} is null if a blob's load has failed. */
+    private void continueStart(Assignment requested, StateRestore.@Nullable Result restored, long nowNanos) {
+        long executionId = requested.getExecutionId();
+        DeferredStart start = deferredStarts.get(executionId);
+        if (start == null || !Checkpoints.hasSameState(start.assignment().getCheckpoint(), requested.getCheckpoint())) {
+            return;
+        }
+        if (restored != null && !restored.failure().isEmpty()) {
+            ExecutionStatus failed = ExecutionStatus.newBuilder()
+                    .setExecutionId(executionId)
+                    .setPhase(ExecutionPhase.EXECUTION_PHASE_FAILED)
+                    .setFailure(restored.failure())
+                    .build();
+            stopped.put(executionId, failed);
+            changes.add(failed);
+        } else if (restored != null && nowNanos < start.expiryNanos()) {
+            stopExpired(nowNanos);
+            startExecution(start.assignment(), restored, nowNanos);
+        }
+        removeDeferredStart(executionId);
+        onChanged.accept(nowNanos);
+    }
+
+    private void removeDeferredStart(long executionId) {
+        DeferredStart start = deferredStarts.remove(executionId);
+        if (start != null && start.restore() != null) {
+            start.restore().close();
+        }
+    }
+
+    /** Suspends the execution once the rest of its state can be sent to its winner at once. */
+    void stopExecutionInTurn(long executionId, long nowNanos) {
+        RunningExecution execution = running.get(executionId);
+        if (execution != null
+                && states != null
+                && execution.awaitTurn(states::getNowNanos, () -> handleTurn(executionId))) {
+            // Or the leader would take this worker for silent.
+            if (running.containsKey(executionId)) {
+                queueStatus(execution, nowNanos);
             }
-        });
+        } else {
+            stopExecution(executionId, StopReason.STOP_REASON_SUSPENDED, nowNanos);
+        }
+    }
+
+    private void handleTurn(long executionId) {
+        long nowNanos = requireNonNull(states).getNowNanos();
+        stopExpired(nowNanos);
+        if (running.containsKey(executionId)) {
+            stopExecution(executionId, StopReason.STOP_REASON_SUSPENDED, nowNanos);
+        }
+        onChanged.accept(nowNanos);
     }
 
     /** Asks the execution to stop if it runs, and in any case makes sure that it never starts. */
     void stopExecution(long executionId, StopReason reason, long nowNanos) {
         RunningExecution execution = running.get(executionId);
         if (execution == null) {
+            removeDeferredStart(executionId);
             changes.add(stopped.computeIfAbsent(
                     executionId,
                     _ -> ExecutionStatus.newBuilder()
@@ -346,6 +438,10 @@ final class ExecutionRunner {
     private boolean removeIfEnded(RunningExecution execution, long nowNanos) {
         ExecutionStatus status = execution.describeEnd(nowNanos);
         if (status == null) {
+            if (execution.takeUncopiedEnd()) {
+                // This node may be cut off, and its process may end before it knows that.
+                saved.putResult(execution.describeForDisk(), nowNanos);
+            }
             return false;
         }
         running.remove(status.getExecutionId());

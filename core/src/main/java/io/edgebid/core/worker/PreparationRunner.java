@@ -1,5 +1,8 @@
 package io.edgebid.core.worker;
 
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
+
 import com.google.protobuf.ByteString;
 import io.edgebid.core.proto.Assignment;
 import io.edgebid.core.proto.PreparationStatus;
@@ -21,11 +24,21 @@ final class PreparationRunner {
         PreparedExecution execution;
 
         ByteString state;
-        boolean loadingBlob;
+        boolean loadingState;
+        /** Keeps the state coming from its source, until the start takes it over. */
+        @Nullable
+        StateRestore restore;
 
         Preparation(Assignment assignment) {
             this.assignment = assignment;
             this.state = assignment.getCheckpoint().getState();
+        }
+
+        void closeRestore() {
+            if (restore != null) {
+                restore.close();
+                restore = null;
+            }
         }
 
         void cancel() {
@@ -33,21 +46,31 @@ final class PreparationRunner {
                 execution.cancel();
                 execution = null;
             }
+            closeRestore();
         }
     }
 
     private final RestoreScheduler restores;
+    private final TaskExecutor executor;
     private final ModelCache models;
     private final BlobStore blobs;
+    private final @Nullable TaskStateStore states;
     private final LongConsumer onChanged;
     private final Map<Long, Preparation> preparations = new LinkedHashMap<>();
     private boolean changed;
 
     /** {@code onChanged} gets the time whenever there may be changes that no call of the worker has caused. */
-    PreparationRunner(TaskExecutor executor, ModelCache models, BlobStore blobs, LongConsumer onChanged) {
+    PreparationRunner(
+            TaskExecutor executor,
+            ModelCache models,
+            BlobStore blobs,
+            @Nullable TaskStateStore states,
+            LongConsumer onChanged) {
+        this.executor = executor;
         this.models = models;
         this.restores = new RestoreScheduler(executor);
         this.blobs = blobs;
+        this.states = states;
         this.onChanged = onChanged;
     }
 
@@ -80,16 +103,19 @@ final class PreparationRunner {
         if (assignment.getRevision() <= preparation.status.getAcceptedRevision()) {
             return;
         }
-        if (preparation.execution == null || !assignment.getCheckpoint().hasBlob()) {
+        if (assignment.getCheckpoint().hasStored()
+                && preparation.status.getFailure().isEmpty()) {
+            restoreStoredState(preparation, assignment);
+        } else if (preparation.execution == null || !assignment.getCheckpoint().hasBlob()) {
             restoreState(
                     preparation,
                     assignment.getRevision(),
                     assignment.getCheckpoint().getState(),
                     nowNanos);
-        } else if (!preparation.loadingBlob) {
-            preparation.loadingBlob = true;
+        } else if (!preparation.loadingState) {
+            preparation.loadingState = true;
             blobs.loadState(assignment.getCheckpoint().getBlob(), (state, loadedNanos) -> {
-                preparation.loadingBlob = false;
+                preparation.loadingState = false;
                 if (state != null
                         && isCurrent(preparation)
                         && assignment.getRevision() > preparation.status.getAcceptedRevision()) {
@@ -100,6 +126,50 @@ final class PreparationRunner {
         }
     }
 
+    /** Returns what gets the stored state for an execution's start, and continues the transfer of its preparation. */
+    StateRestore takeRestore(Assignment assignment) {
+        Preparation preparation = findPreparation(assignment);
+        if (preparation == null || preparation.restore == null) {
+            return createRestore(assignment);
+        }
+        StateRestore restore = preparation.restore;
+        preparation.restore = null;
+        // No later revision may replace the start's request.
+        preparation.loadingState = true;
+        return restore;
+    }
+
+    private StateRestore createRestore(Assignment assignment) {
+        return new StateRestore(
+                requireNonNull(states, "the node has no state store"), executor, assignment.getHoldId());
+    }
+
+    /** A task whose model cannot be prepared still gets its state into its file, so that its start has only the last changes to wait for. */
+    private void restoreStoredState(Preparation preparation, Assignment assignment) {
+        if (preparation.loadingState) {
+            return;
+        }
+        preparation.loadingState = true;
+        if (preparation.restore == null) {
+            preparation.restore = createRestore(assignment);
+        }
+        preparation.restore.restoreState(assignment, (result, nowNanos) -> {
+            preparation.loadingState = false;
+            if (!result.failure().isEmpty()) {
+                preparation.status.setFailure(result.failure());
+                preparation.cancel();
+            } else if (result.content() == null && preparation.execution != null) {
+                preparation.execution.updateFromFile(nowNanos);
+            }
+            restoreState(
+                    preparation,
+                    assignment.getRevision(),
+                    requireNonNullElse(result.content(), preparation.state),
+                    nowNanos);
+            onChanged.accept(nowNanos);
+        });
+    }
+
     /** Removes the preparation of an execution that is about to start, and returns it if it can be started. */
     @Nullable
     PreparedExecution takePreparation(Assignment assignment) {
@@ -108,6 +178,7 @@ final class PreparationRunner {
             return null;
         }
         updateStatus(preparation);
+        preparation.closeRestore();
         preparations.remove(assignment.getHoldId());
         return preparation.execution;
     }
@@ -154,7 +225,9 @@ final class PreparationRunner {
         models.makeRoom(assignment, nowNanos);
         preparation.execution = restores.prepare(
                 assignment.toBuilder()
-                        .setCheckpoint(assignment.getCheckpoint().toBuilder().clearBlob())
+                        .setCheckpoint(assignment.getCheckpoint().toBuilder()
+                                .clearBlob()
+                                .clearStored())
                         .build(),
                 nowNanos,
                 changeNanos -> {

@@ -12,6 +12,11 @@ public interface PreparedExecution {
     /** Catches up with a newer state. It may be called before an earlier state is restored. */
     void update(ByteString state, long nowNanos);
 
+    /** The same for a state in the {@linkplain TaskExecutor#findStateFile file} of its hold. */
+    default void updateFromFile(long nowNanos) {
+        throw new UnsupportedOperationException("this executor has no state files");
+    }
+
     /** Returns whether the model is loaded and the state of the latest {@link #update} is restored. */
     boolean isPrepared();
 

@@ -86,6 +86,11 @@ final class RestoreScheduler {
         }
 
         @Override
+        public void updateFromFile(long nowNanos) {
+            restoreInTurn(execution::updateFromFile, nowNanos);
+        }
+
+        @Override
         public boolean isPrepared() {
             return pendingRestore == null && execution.isPrepared();
         }

@@ -10,7 +10,9 @@ import io.edgebid.core.proto.Checkpoint;
 import io.edgebid.core.proto.ExecutionPhase;
 import io.edgebid.core.proto.ExecutionStatus;
 import io.edgebid.core.proto.StopReason;
+import io.edgebid.core.state.StateStore;
 import java.util.function.LongConsumer;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** A worker's state for an execution that has started and not yet ended. */
@@ -34,6 +36,11 @@ final class RunningExecution {
 
     private final CheckpointWriter checkpoints;
     private final RunningTime runningTime;
+    /** What the task lost when it started, or empty. It shows until the task's next checkpoint. */
+    private final String initialLoss;
+
+    private boolean awaitingTurn;
+    private boolean announcedAfterKill;
     private long stepNanos;
     /** As of {@link #stepNanos}. The step in which a process becomes ready is not running time. */
     private boolean wasWorking;
@@ -66,17 +73,20 @@ final class RunningExecution {
             Assignment assignment,
             TaskExecutor.Execution execution,
             HeldLeases.@Nullable SiteLease siteLease,
+            RunningTime runningTime,
             CheckpointWriter checkpoints,
+            String initialLoss,
             long nowNanos) {
+        this.initialLoss = initialLoss;
         this.checkpoints = checkpoints;
         this.assignment = assignment;
         this.execution = execution;
         this.siteLease = siteLease;
-        this.runningTime = new RunningTime(assignment.getCheckpoint(), assignment.getFencingToken());
+        this.runningTime = runningTime;
         this.stepNanos = nowNanos;
         this.wasWorking = execution.isWorking();
         this.checkpointNanos = nowNanos;
-        this.revisedProgress = checkpoints.limitState(execution.getProgress());
+        this.revisedProgress = getProgress();
     }
 
     void advance(long nowNanos, long expiryNanos) {
@@ -87,6 +97,56 @@ final class RunningExecution {
             stepNanos = nowNanos;
             execution.advance(nowNanos, expiryNanos);
             wasWorking = execution.isWorking();
+        }
+        saveAnnouncedState();
+    }
+
+    /** Returns whether the execution has ended, and only its last state is still being written. */
+    boolean hasEnded() {
+        return ended;
+    }
+
+    /**
+     * Keeps a ready execution working until the rest of its state can be sent to its winner at once. Returns false if it has no
+     * such state. Otherwise {@code onTurn} runs then, and a repeated call does nothing.
+     */
+    boolean awaitTurn(LongSupplier clock, Runnable onTurn) {
+        if (stopReason != null
+                || !checkpoints.usesStore()
+                || getProgress().phase() != ExecutionPhase.EXECUTION_PHASE_READY) {
+            return false;
+        }
+        if (!awaitingTurn) {
+            awaitingTurn = true;
+            checkpoints.startCutover(new StateStore.MovingTask() {
+                @Override
+                public void requestSave() {
+                    if (stopReason == null && !ended) {
+                        saveForCutover(clock.getAsLong());
+                    }
+                }
+
+                @Override
+                public void requestStop() {
+                    onTurn.run();
+                }
+            });
+        }
+        return true;
+    }
+
+    private void saveForCutover(long nowNanos) {
+        execution.requestCheckpoint(nowNanos, takenNanos -> {
+            saveAnnouncedState();
+            checkpoints.saveForCutover(getProgress().state(), takenNanos);
+        });
+    }
+
+    private void saveAnnouncedState() {
+        TaskExecutor.AnnouncedState announced = execution.takeAnnouncedState();
+        if (announced != null) {
+            announcedAfterKill = killed;
+            checkpoints.takeFile(announced);
         }
     }
 
@@ -151,7 +211,9 @@ final class RunningExecution {
                 || Checkpoints.countRunningTimeIntervals(runningTime.getElapsedMs())
                         > Checkpoints.countRunningTimeIntervals(reportedElapsedMs)
                 || (nowNanos - checkpointNanos >= CHECKPOINT_INTERVAL
-                        && !execution.getProgress().state().isEmpty());
+                        && (checkpoints.usesStore()
+                                || !execution.getProgress().state().isEmpty()))
+                || checkpoints.hasUnreportedPointer();
     }
 
     /** Returns this execution's part of the {@linkplain ExecutionDigests digest}. */
@@ -159,14 +221,23 @@ final class RunningExecution {
         return reportedHash;
     }
 
+    private void offerState(long nowNanos) {
+        if (!ended) {
+            checkpoints.offerState(getProgress().state(), nowNanos);
+            if (hasBeenReady) {
+                checkpoints.refreshHolders();
+            }
+        }
+    }
+
     /** Only a heartbeat takes the periodic checkpoint, since it replaces any status that has not been sent. */
     ExecutionStatus describeForHeartbeat(long nowNanos) {
         boolean checkpointDue = nowNanos - checkpointNanos >= CHECKPOINT_INTERVAL;
         if (checkpointDue) {
             checkpointNanos = nowNanos;
-            checkpoints.offerState(getProgress().state(), nowNanos);
+            offerState(nowNanos);
         }
-        ExecutionStatus status = describeProgress(checkpointDue);
+        ExecutionStatus status = describeProgress(checkpointDue || checkpoints.hasUnreportedPointer());
         listedHash = reportedHash;
         return status;
     }
@@ -180,6 +251,7 @@ final class RunningExecution {
             requestedState = null;
             execution.requestCheckpoint(nowNanos, takenNanos -> {
                 if (id == requestId) {
+                    saveAnnouncedState();
                     requestedState = getProgress().state();
                     onTaken.accept(takenNanos);
                 }
@@ -206,9 +278,7 @@ final class RunningExecution {
         ExecutionStatus status = createStatus(progress, revision)
                 .setPhase(killed || progress.hasEnded() ? ExecutionPhase.EXECUTION_PHASE_STARTED : progress.phase())
                 .setCheckpoint(
-                        withState
-                                ? checkpoints.createCheckpoint(runningTime)
-                                : runningTime.createCheckpoint(ByteString.EMPTY))
+                        withState ? checkpoints.createCheckpoint() : runningTime.createCheckpoint(ByteString.EMPTY))
                 .setCheckpointRequestId(withState ? answeredRequestId : 0)
                 .setEndpoint(progress.endpoint())
                 .setRestoreMs(execution.getRestoreMs())
@@ -231,18 +301,19 @@ final class RunningExecution {
         boolean completed = stopReason == StopReason.STOP_REASON_COMPLETED
                 || progress.phase() == ExecutionPhase.EXECUTION_PHASE_COMPLETED;
         ExecutionStatus.Builder status = createStatus(progress, revision + 1);
-        boolean inline = progress.state().size() <= Checkpoints.MAX_INLINE_BYTES;
+        saveAnnouncedState();
+        boolean inline = progress.state().size() <= Checkpoints.MAX_INLINE_BYTES && !checkpoints.usesStore();
         if (cancelled || (completed && inline)) {
             // It needs no blob, so it waits for none. An update may continue from the large state of a completion.
             status.setCheckpoint(runningTime.createCheckpoint(inline ? progress.state() : ByteString.EMPTY));
-        } else if (checkpoints.takeState(progress.state(), nowNanos)) {
-            status.setCheckpoint(checkpoints.createCheckpoint(runningTime));
+        } else if (checkpoints.takeFinalState(progress.state(), /* awaitCopy= */ !killed, nowNanos)) {
+            status.setCheckpoint(checkpoints.createCheckpoint());
         } else {
             return null;
         }
-        boolean answeredStop = stateAtLeaseEnd != null
-                && (execution.hasAcknowledgedStop() || !stateAtLeaseEnd.equals(progress.state()));
-        if (answeredStop || (!killed && (completed || stopReason != null))) {
+        checkpoints.close();
+        status.setCheckpointError(describeCheckpointError(getProgress()));
+        if (hasEndedInOrder(progress)) {
             status.setCheckpoint(Checkpoints.markFinal(status.getCheckpoint()));
         }
         endCheckpoint = status.getCheckpoint();
@@ -266,16 +337,35 @@ final class RunningExecution {
                 .setExecutionId(assignment.getExecutionId())
                 .setCompleted(hasCompleted())
                 .setAssignment(assignment.toBuilder().clearCheckpoint())
-                // One state must not get two versions.
-                .setCheckpoint(
-                        endCheckpoint == null
-                                ? runningTime.createCheckpoint(progress.state())
-                                : endCheckpoint.toBuilder()
-                                        .clearBlob()
-                                        .setState(progress.state())
-                                        .build())
+                .setCheckpoint(describeStateForDisk(progress.state()))
                 .setCheckpointError(describeCheckpointError(progress))
                 .build();
+    }
+
+    /** Returns true once, if the last state is saved here and still waits for a copy. {@link #describeForDisk} then has it. */
+    boolean takeUncopiedEnd() {
+        Checkpoint local = ended && endCheckpoint == null ? checkpoints.createLocalCheckpoint() : null;
+        if (local != null) {
+            endCheckpoint = hasEndedInOrder(getProgress()) ? Checkpoints.markFinal(local) : local;
+        }
+        return local != null;
+    }
+
+    private boolean hasEndedInOrder(TaskExecutor.Progress progress) {
+        boolean answeredStop = stateAtLeaseEnd != null
+                && (execution.hasAcknowledgedStop() || !stateAtLeaseEnd.equals(progress.state()) || announcedAfterKill);
+        return answeredStop
+                || (!killed && (stopReason != null || progress.phase() == ExecutionPhase.EXECUTION_PHASE_COMPLETED));
+    }
+
+    private Checkpoint describeStateForDisk(ByteString state) {
+        if (checkpoints.usesStore()) {
+            return endCheckpoint == null ? checkpoints.createCheckpoint() : endCheckpoint;
+        }
+        // One state must not get two versions.
+        return endCheckpoint == null
+                ? runningTime.createCheckpoint(state)
+                : endCheckpoint.toBuilder().clearBlob().setState(state).build();
     }
 
     private boolean hasCompleted() {
@@ -291,7 +381,13 @@ final class RunningExecution {
     }
 
     private TaskExecutor.Progress getProgress() {
-        return checkpoints.limitState(execution.getProgress());
+        TaskExecutor.Progress progress = checkpoints.limitState(execution.getProgress());
+        if (!progress.checkpointError().isEmpty()) {
+            return progress;
+        }
+        String error =
+                initialLoss.isEmpty() || checkpoints.hasOwnCheckpoint() ? checkpoints.describeError() : initialLoss;
+        return error.isEmpty() ? progress : progress.withCheckpointError(error);
     }
 
     private ExecutionStatus.Builder createStatus(TaskExecutor.Progress progress, long statusRevision) {

@@ -5,6 +5,7 @@ import io.edgebid.core.model.Checkpoints;
 import io.edgebid.core.model.Timing;
 import io.edgebid.core.proto.Checkpoint;
 import io.edgebid.core.proto.StateVersion;
+import io.edgebid.core.proto.StoredState;
 import java.util.List;
 
 /** A task's running time, as one execution adds to it. */
@@ -52,6 +53,24 @@ final class RunningTime {
                 .setElapsedMs(reportedMs)
                 .setState(state)
                 .addAllVersions(state.isEmpty() ? List.of() : reportedVersions)
+                .build();
+    }
+
+    /** Returns the versions of a new state that is about to be stored. */
+    List<StateVersion> createVersions() {
+        reportedMs = Math.max(getElapsedMs(), reportedMs + 1);
+        return Checkpoints.appendVersion(
+                initial,
+                StateVersion.newBuilder()
+                        .setFencingToken(fencingToken)
+                        .setElapsedMs(reportedMs)
+                        .build());
+    }
+
+    Checkpoint createCheckpoint(StoredState stored, List<StateVersion> versions) {
+        return createCheckpoint(ByteString.EMPTY).toBuilder()
+                .setStored(stored)
+                .addAllVersions(versions)
                 .build();
     }
 }

@@ -8,6 +8,8 @@ import io.edgebid.core.proto.ModelCatalog;
 import io.edgebid.core.proto.ModelDeviceNeeds;
 import io.edgebid.core.proto.ModelFetch;
 import io.edgebid.core.proto.ModelServerLimits;
+import io.edgebid.core.state.ByteRange;
+import io.edgebid.core.state.StateFile;
 import java.util.List;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
@@ -25,7 +27,7 @@ public interface TaskExecutor {
 
     /**
      * Loads the task's model and restores its checkpoint while the task still runs elsewhere. The assignment has no
-     * execution id and no fencing token, and its state is never a blob.
+     * execution id and no fencing token, and its state is inline or absent.
      *
      * @param onChanged as for {@link #start}, for {@link PreparedExecution#isPrepared} and the failure
      * @return null if the model cannot be prepared, as one that publishes once it is launched
@@ -33,6 +35,18 @@ public interface TaskExecutor {
     default @Nullable PreparedExecution prepare(Assignment assignment, long nowNanos, LongConsumer onChanged) {
         return null;
     }
+
+    /**
+     * Returns the file into which the worker writes a stored state of {@code sizeBytes} for the assignment's hold, or null if
+     * the state should be in the assignment instead. If it is the same file as before, only the changes are written. The next
+     * start or {@link PreparedExecution#updateFromFile} of that hold uses it, and its checkpoint is then still {@code stored}.
+     */
+    default @Nullable StateFile findStateFile(Assignment assignment, long sizeBytes) {
+        return null;
+    }
+
+    /** Frees the hold's state file, unless an execution has started from it. */
+    default void releaseStateFile(long holdId) {}
 
     default ModelStore getModelStore() {
         return ModelStore.NONE;
@@ -106,6 +120,14 @@ public interface TaskExecutor {
             return 0;
         }
 
+        /**
+         * Returns a state that the task has announced as a file, once, and before its progress shows its end. Only an
+         * execution whose assignment has {@code state_store} does that.
+         */
+        default @Nullable AnnouncedState takeAnnouncedState() {
+            return null;
+        }
+
         /** Returns whether the time since the previous {@link #advance} is running time, as loading is not. */
         default boolean isWorking() {
             return true;
@@ -149,6 +171,13 @@ public interface TaskExecutor {
     }
 
     /**
+     * A state in a file, which does not change until {@code onSaved} has run on the event loop, as it also does after a failure.
+     *
+     * @param changedRanges covers each difference from the previous or the initial state. Null if they are unknown
+     */
+    record AnnouncedState(StateFile file, @Nullable List<ByteRange> changedRanges, Runnable onSaved) {}
+
+    /**
      * What an execution has reported so far. Each text is empty if it does not apply.
      *
      * @param slots the slot indexes that it has or had
@@ -168,6 +197,10 @@ public interface TaskExecutor {
             String failure) {
         public Progress(ExecutionPhase phase, List<Integer> slots, ByteString state) {
             this(phase, slots, state, "", "", "", "");
+        }
+
+        Progress withCheckpointError(String error) {
+            return new Progress(phase, slots, state, endpoint, notReadyReason, error, failure);
         }
 
         Progress withoutState(String error) {

@@ -8,6 +8,7 @@ import io.edgebid.core.proto.Assignment;
 import io.edgebid.core.proto.BlobReference;
 import io.edgebid.core.proto.CatalogStatus;
 import io.edgebid.core.proto.ExecutionStatus;
+import io.edgebid.core.proto.StopExecution;
 import io.edgebid.core.proto.WorkerCommand;
 import io.edgebid.core.proto.WorkerReport;
 import java.util.ArrayList;
@@ -28,6 +29,7 @@ public final class Worker {
     private final TaskExecutor executor;
     private final Consumer<WorkerReport> reportSender;
     private final BlobStore blobs;
+    private final @Nullable TaskStateStore states;
     private final ModelCache models;
     private final HeldLeases leases;
     private final PreparationRunner preparations;
@@ -42,29 +44,34 @@ public final class Worker {
     private @Nullable Evacuation evacuation;
     private @Nullable Runnable releaseCallback;
 
-    /** {@code incarnation} identifies this process lifetime, and so its clock. */
+    /** {@code incarnation} identifies this process lifetime, and so its clock. {@code states} is null without a state store. */
     public Worker(
             long incarnation,
             TaskExecutor executor,
             BlobStore blobs,
+            @Nullable TaskStateStore states,
             ExecutionStore store,
             ExecutionListener listener,
             Consumer<WorkerReport> reportSender) {
         this.incarnation = incarnation;
         this.executor = executor;
         this.blobs = blobs;
+        this.states = states;
         this.reportSender = reportSender;
         this.models = new ModelCache(executor, listener, this::listTasks);
         this.leases = new HeldLeases(executor.getKillMarginNanos());
-        this.preparations = new PreparationRunner(executor, models, blobs, this::reportChanges);
+        this.preparations = new PreparationRunner(executor, models, blobs, states, this::reportChanges);
         this.saved = new SavedExecutions(store, blobs);
         this.executions = new ExecutionRunner(
-                executor, models, leases, preparations, blobs, saved, listener, this::reportChanges);
+                executor, models, leases, preparations, blobs, states, saved, listener, this::reportChanges);
     }
 
     /** Takes what an earlier process of this node has left in the {@link ExecutionStore}. Called before the first step. */
     public void recoverExecutions(List<ExecutionStatus> statuses, long nowNanos) {
         saved.recoverExecutions(statuses, nowNanos);
+        if (states != null) {
+            statuses.forEach(states::resumeCopies);
+        }
     }
 
     public boolean isIdle() {
@@ -73,7 +80,7 @@ public final class Worker {
 
     /** Returns whether the disk has each result that no leader has recorded. */
     public boolean isFlushed() {
-        return saved.isFlushed();
+        return saved.isFlushed() && (states == null || states.isFlushed());
     }
 
     /** Sets the site's machines, of which this worker has those of {@code node}. Until then it keeps no idle model. */
@@ -152,6 +159,7 @@ public final class Worker {
         sendReports(heartbeat, parts.subList(0, Math.max(0, parts.size() - 1)));
         reportSender.accept(heartbeat
                 .addAllExecutions(lastPart)
+                .addAllIdleCopies(states == null ? List.of() : states.reviewCopies(nowNanos))
                 .setExecutionDigest(executions.computeDigest())
                 .build());
     }
@@ -177,6 +185,9 @@ public final class Worker {
         if (command.getWorkerLeaseNanos() > 0 && command.getLeaseStartNanos() > nowNanos) {
             return;
         }
+        if (states != null) {
+            states.handleCommand(command);
+        }
         if (command.getRecordedExecutionIdsCount() > 0 && saved.hasLateResults()) {
             command.getRecordedExecutionIdsList().forEach(saved::removeExecution);
             if (!saved.hasLateResults()) {
@@ -192,8 +203,13 @@ public final class Worker {
             return;
         }
         // A stop is safe in any order.
-        command.getStopsList()
-                .forEach(stop -> executions.stopExecution(stop.getExecutionId(), stop.getReason(), nowNanos));
+        for (StopExecution stop : command.getStopsList()) {
+            if (stop.getAwaitsTurn()) {
+                executions.stopExecutionInTurn(stop.getExecutionId(), nowNanos);
+            } else {
+                executions.stopExecution(stop.getExecutionId(), stop.getReason(), nowNanos);
+            }
+        }
         if (command.getTerm() > term || command.getSequenceNumber() > sequenceNumber) {
             applyOrderedCommand(command, nowNanos);
         }
@@ -320,6 +336,7 @@ public final class Worker {
                 .setEvacuating(evacuation != null)
                 .setShuttingDown(shuttingDown)
                 .setDiskSlow(blobs.isDiskSlow())
+                .setLacksStateStore(states == null)
                 .setHasSavedExecutions(saved.hasLateResults())
                 .addAllPreparations(preparations.takeStatuses())
                 .setRunsProcesses(executor.runsProcesses())

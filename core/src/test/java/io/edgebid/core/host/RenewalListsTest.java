@@ -90,7 +90,7 @@ class RenewalListsTest {
     private List<SiteEnvelope> takeEnvelopes() {
         List<SiteEnvelope> envelopes = new ArrayList<>();
         context.releaseSiteMessages(requireNonNull(context.takeOutput()));
-        new EnvelopeRouter(context, new PeerTable(context, List.of()), _ -> LoadReport.getDefaultInstance())
+        new EnvelopeRouter(context, new PeerTable(context, List.of()), _ -> LoadReport.getDefaultInstance(), () -> true)
                 .flush(() -> List.of(0), context::getNowNanos, (_, _, envelope, _) -> envelopes.add(envelope));
         return envelopes;
     }

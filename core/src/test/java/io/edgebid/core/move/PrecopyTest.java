@@ -49,6 +49,6 @@ class PrecopyTest {
     }
 
     private Precopy changeState(Precopy precopy) {
-        return precopy.handleCheckpoint(new SavedState(1, ++lastId, false), () -> ++lastId);
+        return precopy.handleCheckpoint(new SavedState(1, ++lastId, false, false), () -> ++lastId);
     }
 }

@@ -52,6 +52,7 @@ class TaskReconcilerTest {
         NONE,
         START_BLOCKED,
         LARGE_STATE,
+        STORED_STATE,
         OVERSIZED_STATE,
         FETCHING_STATE,
         NO_UPLINK,
@@ -532,7 +533,13 @@ class TaskReconcilerTest {
 
         @Override
         public SavedState getSavedState() {
-            return hasFault(Fault.LARGE_STATE) ? new SavedState(1, 1, true) : SavedState.NONE;
+            boolean large = hasFault(Fault.LARGE_STATE);
+            return large || hasFault(Fault.STORED_STATE) ? new SavedState(1, 1, large, !large) : SavedState.NONE;
+        }
+
+        @Override
+        public boolean lacksStateStore(String site) {
+            return !site.equals(ORIGIN);
         }
 
         @Override

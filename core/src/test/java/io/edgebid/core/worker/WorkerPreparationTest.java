@@ -31,7 +31,13 @@ class WorkerPreparationTest {
     private final ManualBlobStore blobs = new ManualBlobStore();
     private final ManualExecutor executor = new ManualExecutor();
     private final Worker worker = new Worker(
-            INCARNATION, executor, blobs, (_, onSaved) -> onSaved.run(), new ExecutionListener() {}, reports::add);
+            INCARNATION,
+            executor,
+            blobs,
+            null,
+            (_, onSaved) -> onSaved.run(),
+            new ExecutionListener() {},
+            reports::add);
 
     @Test
     void reportsEachRevisionAsSoonAsItIsPrepared() {

@@ -45,6 +45,7 @@ class WorkerTest {
             INCARNATION,
             (_, _, _, onEnded) -> new ManualExecution(onEnded),
             blobs,
+            null,
             (_, onSaved) -> onSaved.run(),
             new EventRecorder(),
             reports::add);

@@ -195,10 +195,8 @@ public final class MemoryDisk implements Disk {
         }
 
         @Override
-        public int readInto(byte[] buffer) {
-            ByteBuffer target = ByteBuffer.wrap(buffer);
-            inode.content.readBytes(0, target);
-            return target.position();
+        public void read(long offset, ByteBuffer buffer) {
+            inode.content.readBytes(offset, buffer);
         }
 
         @Override

@@ -104,8 +104,8 @@ public final class EmulatedDisk implements Disk {
         }
 
         @Override
-        public int readInto(byte[] buffer) throws IOException {
-            return file.readInto(buffer);
+        public void read(long offset, ByteBuffer buffer) throws IOException {
+            file.read(offset, buffer);
         }
 
         @Override

@@ -16,30 +16,32 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Random;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
 /** Applies the links, the {@link SiteHardware} and the current faults to one real node. */
 public final class NodeEmulator implements EmulatedDisk.Environment {
     private final ResolvedConfig config;
     private final NodeId id;
-    private final EventLoop loop;
+
     private final boolean singleHost;
     private final EmulationFiles files;
     private final SiteHardware hardware;
     private final LongSupplier clock;
+    /** Shared by the node's networks. */
+    private @Nullable Backlog backlog;
 
     /** {@code clock} gives Unix time in nanoseconds, on any thread. */
-    public NodeEmulator(ResolvedConfig config, NodeConfig.Emulation emulation, EventLoop loop, LongSupplier clock)
-            throws IOException {
+    public NodeEmulator(ResolvedConfig config, NodeConfig.Emulation emulation, LongSupplier clock) throws IOException {
         this.config = config;
         this.id = config.settings().id();
-        this.loop = loop;
+
         this.singleHost = emulation.sharedClock();
         this.files = new EmulationFiles(config.resolvePath(emulation.directory()));
         this.hardware = files.readHardware(id.site());
         this.clock = clock;
     }
 
-    public LinkInterceptor createInterceptor() {
+    public LinkInterceptor createInterceptor(EventLoop loop) {
         return new LinkEmulator(id, loop, files, singleHost);
     }
 
@@ -48,15 +50,17 @@ public final class NodeEmulator implements EmulatedDisk.Environment {
     }
 
     /** On a single host the site's nodes share their queue in memory, and otherwise through its peer ports. */
-    public Network wrapNetwork(Network network) throws IOException {
+    public Network wrapNetwork(Network network, EventLoop loop) throws IOException {
         Double bandwidthMbps = hardware.bandwidthMbps();
         if (bandwidthMbps == null) {
             return network;
         }
-        Backlog backlog = singleHost
-                ? files.openUplinkBacklog(id.site())
-                : new ReplicatedBacklog(
-                        DatagramChannel.open().bind(config.peerListenAddress()), listSitePeers(), clock);
+        if (backlog == null) {
+            backlog = singleHost
+                    ? files.openUplinkBacklog(id.site())
+                    : new ReplicatedBacklog(
+                            DatagramChannel.open().bind(config.peerListenAddress()), listSitePeers(), clock);
+        }
         return new ShapedNetwork(network, id.site(), new Uplink(bandwidthMbps, backlog), loop, clock);
     }
 

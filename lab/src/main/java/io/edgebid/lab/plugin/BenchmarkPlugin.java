@@ -70,7 +70,7 @@ public final class BenchmarkPlugin implements NodePlugin {
         NodeConfig.Emulation emulation = config.declared().emulation();
         emulator = emulation == null
                 ? null
-                : new NodeEmulator(config, emulation, loop, () -> loop.nanoTime() + clock.offsetNanos());
+                : new NodeEmulator(config, emulation, () -> loop.nanoTime() + clock.offsetNanos());
     }
 
     @Override
@@ -80,8 +80,8 @@ public final class BenchmarkPlugin implements NodePlugin {
     }
 
     @Override
-    public Network wrapNetwork(Network network) throws IOException {
-        return emulator == null ? network : emulator.wrapNetwork(network);
+    public Network wrapNetwork(Network network, EventLoop networkLoop) throws IOException {
+        return emulator == null ? network : emulator.wrapNetwork(network, networkLoop);
     }
 
     @Override
@@ -104,8 +104,8 @@ public final class BenchmarkPlugin implements NodePlugin {
     }
 
     @Override
-    public LinkInterceptor createInterceptor() {
-        return emulator == null ? LinkInterceptor.NONE : emulator.createInterceptor();
+    public LinkInterceptor createInterceptor(EventLoop networkLoop) {
+        return emulator == null ? LinkInterceptor.NONE : emulator.createInterceptor(networkLoop);
     }
 
     @Override

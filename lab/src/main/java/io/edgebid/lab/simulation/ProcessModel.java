@@ -5,6 +5,7 @@ import io.edgebid.core.proto.Assignment;
 import io.edgebid.core.proto.ModelDeviceNeeds;
 import io.edgebid.core.proto.ModelServerLimits;
 import io.edgebid.core.proto.TaskSpec;
+import io.edgebid.core.state.StateFile;
 import io.edgebid.core.worker.LoadSample;
 import io.edgebid.core.worker.ModelStore;
 import io.edgebid.core.worker.PreparedExecution;
@@ -182,6 +183,16 @@ public final class ProcessModel {
             }
 
             @Override
+            public @Nullable StateFile findStateFile(Assignment assignment, long sizeBytes) {
+                return executor.findStateFile(assignment, sizeBytes);
+            }
+
+            @Override
+            public void releaseStateFile(long holdId) {
+                executor.releaseStateFile(holdId);
+            }
+
+            @Override
             public List<String> listModels() {
                 return models;
             }
@@ -280,6 +291,11 @@ public final class ProcessModel {
         @Override
         public int getRestoreMs() {
             return execution.getRestoreMs();
+        }
+
+        @Override
+        public TaskExecutor.@Nullable AnnouncedState takeAnnouncedState() {
+            return execution.takeAnnouncedState();
         }
 
         @Override

@@ -52,6 +52,11 @@ public final class SimulatedCity implements RequestSender {
     private Predicate<RuntimeException> expectedErrors = _ -> false;
 
     public SimulatedCity(City city, SimulationSettings settings) {
+        this(city, settings, _ -> true);
+    }
+
+    /** See {@link SimulatedNode#setStateStoreEnabled}. */
+    public SimulatedCity(City city, SimulationSettings settings, Predicate<NodeId> hasStateStore) {
         SplittableRandom random = new SplittableRandom(settings.seed());
         this.city = city;
         this.directory = city.toDirectory(settings.processesPerSite());
@@ -65,7 +70,10 @@ public final class SimulatedCity implements RequestSender {
             for (int index : site.listNodes()) {
                 NodeSettings nodeSettings = new NodeSettings(
                         new NodeId(site.id(), index), directory, settings.policy(), settings.snapshotInterval());
-                nodesById.put(nodeSettings.id(), new SimulatedNode(this, nodeSettings, hardware, random.split()));
+                nodesById.put(
+                        nodeSettings.id(),
+                        new SimulatedNode(
+                                this, nodeSettings, hardware, hasStateStore.test(nodeSettings.id()), random.split()));
             }
             clientsBySite.put(site.id(), new SimulatedClient(events, listNodes(site.id())));
         }

@@ -22,12 +22,14 @@ import io.edgebid.node.config.ShutdownTimeouts;
 import io.edgebid.node.platform.Disk;
 import io.edgebid.node.platform.Network;
 import io.edgebid.node.platform.Platform;
+import io.edgebid.node.platform.StatePlatform;
 import io.edgebid.node.proto.LogSource;
 import io.edgebid.node.replication.LogSources;
 import io.edgebid.node.replication.ReplicatedLog.RecoveryResult;
 import io.edgebid.node.runtime.Node;
 import io.edgebid.node.runtime.NodeSettings;
 import io.edgebid.node.runtime.NodeStatus;
+import io.edgebid.node.state.ChunkFormat;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
@@ -55,10 +57,18 @@ public final class SimulatedNode {
     private long diskStallEndNanos;
     private Slowdown slowdown;
     private boolean throttling;
+    private boolean hasStateStore;
+    private long stateStoreBytes = 1L << 36;
     private Duration wallClockError = Duration.ZERO;
     private NodeProcess process;
 
-    SimulatedNode(SimulatedCity city, NodeSettings settings, SiteHardware hardware, SplittableRandom random) {
+    SimulatedNode(
+            SimulatedCity city,
+            NodeSettings settings,
+            SiteHardware hardware,
+            boolean hasStateStore,
+            SplittableRandom random) {
+        this.hasStateStore = hasStateStore;
         this.hardware = hardware;
         this.slowdown = Slowdown.createNone(settings.id());
         this.city = city;
@@ -182,6 +192,16 @@ public final class SimulatedNode {
         process = new NodeProcess(0);
     }
 
+    /** Applies to later processes. A node without a store handles large states as one of release 0.5.0 does. */
+    public void setStateStoreEnabled(boolean enabled) {
+        hasStateStore = enabled;
+    }
+
+    /** Applies to later processes. */
+    public void setStateStoreBytes(long limitBytes) {
+        stateStoreBytes = limitBytes;
+    }
+
     public void setWallClockError(Duration error) {
         wallClockError = error;
     }
@@ -270,7 +290,13 @@ public final class SimulatedNode {
     void receiveFrame(Transmission transmission) {
         Node node = process.node;
         long arrivalNanos = process.loop.nanoTime();
-        process.loop.dispatch(() -> node.receive(transmission.sender(), transmission.frame(), arrivalNanos));
+        process.loop.dispatch(() -> {
+            if (transmission.frame().hasStateTransfer()) {
+                node.receiveStateFrame(transmission.sender(), transmission.frame());
+            } else {
+                node.receive(transmission.sender(), transmission.frame(), arrivalNanos);
+            }
+        });
     }
 
     void handleDisconnection(NodeId peer, boolean redialFails) {
@@ -314,7 +340,10 @@ public final class SimulatedNode {
                 simulated.setStateListener(recorder);
                 hardware.applyPrefillRates(simulated, city.getDirectory().listMachines(getId()));
             });
-            node = new Node(settings, platform, executor, recorder);
+            StatePlatform statePlatform = hasStateStore
+                    ? new StatePlatform(loop, this, ChunkFormat.STANDARD, stateStoreBytes, platform.random()::nextLong)
+                    : null;
+            node = new Node(settings, platform, statePlatform, executor, recorder);
             loop.dispatch(() -> loop.block(bootDelayNanos + 1));
             loop.execute(node::start);
         }
@@ -326,7 +355,10 @@ public final class SimulatedNode {
             }
             Transmission transmission = new Transmission(getId(), destination, frame);
             if (destination.equals(getId())
-                    || !(transmission.isLocal() || frame.hasEnvelope() || frame.hasBlobTransfer())) {
+                    || !(transmission.isLocal()
+                            || frame.hasEnvelope()
+                            || frame.hasBlobTransfer()
+                            || frame.hasStateTransfer())) {
                 throw new IllegalArgumentException(frame.getBodyCase() + " must not be sent to " + destination);
             }
             if (frame.getSerializedSize() > FrameLimits.MAX_FRAME_BYTES) {

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.edgebid.core.model.Checkpoints;
 import io.edgebid.core.model.NodeId;
 import io.edgebid.core.proto.Assignment;
+import io.edgebid.core.worker.TaskExecutor;
 import io.edgebid.core.worker.TaskExecutor.Execution;
 import io.edgebid.core.worker.TaskExecutor.Progress;
 import io.edgebid.node.executor.SimulatedStates;
@@ -14,6 +15,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
 
 /** Gives a city's tasks periodic checkpoints, and records the state that each execution starts from and reaches. */
 public final class StateRecorder {
@@ -113,6 +115,11 @@ public final class StateRecorder {
         @Override
         public int getRestoreMs() {
             return execution.getRestoreMs();
+        }
+
+        @Override
+        public TaskExecutor.@Nullable AnnouncedState takeAnnouncedState() {
+            return execution.takeAnnouncedState();
         }
 
         @Override

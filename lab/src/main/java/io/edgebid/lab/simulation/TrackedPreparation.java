@@ -38,6 +38,11 @@ final class TrackedPreparation implements PreparedExecution {
     }
 
     @Override
+    public void updateFromFile(long nowNanos) {
+        preparation.updateFromFile(nowNanos);
+    }
+
+    @Override
     public boolean isPrepared() {
         return !stalled && preparation.isPrepared();
     }

@@ -44,8 +44,8 @@ record MeteredDisk(Disk disk, DiskCounters counters) implements Disk {
         }
 
         @Override
-        public int readInto(byte[] buffer) throws IOException {
-            return file.readInto(buffer);
+        public void read(long offset, ByteBuffer buffer) throws IOException {
+            file.read(offset, buffer);
         }
 
         @Override

@@ -15,15 +15,25 @@ import io.edgebid.lab.simulation.Transmission;
 import io.edgebid.node.executor.SimulatedStates;
 import io.edgebid.node.platform.Disk;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.TestInfo;
 
 /** A city whose tasks report their state periodically, and assertions on the state that they continue from. */
 abstract class AbstractCheckpointTest extends AbstractLongStopTest {
     StateRecorder states;
     int stateSize = Checkpoints.MAX_STATE_BYTES;
 
+    private boolean usesBlobs;
+
+    @BeforeEach
+    void chooseRoute(TestInfo test) {
+        usesBlobs = test.getTags().contains(BlobRoute.TAG);
+    }
+
     void startCity(CityFixture.Builder builder) {
-        city = builder.startCity();
+        city = (usesBlobs ? builder.setStateStores(_ -> false) : builder).startCity();
         states = new StateRecorder(city.getSimulation(), (_, _) -> stateSize);
     }
 
@@ -79,7 +89,8 @@ abstract class AbstractCheckpointTest extends AbstractLongStopTest {
     }
 
     static boolean isChunk(Transmission sent) {
-        return sent.frame().getBlobTransfer().hasChunk();
+        return sent.frame().getBlobTransfer().hasChunk()
+                || sent.frame().getStateTransfer().hasChunks();
     }
 
     static long readResultCount(ByteString state) {
@@ -90,6 +101,26 @@ abstract class AbstractCheckpointTest extends AbstractLongStopTest {
         return node.getDisk().listFiles().stream()
                 .filter(name -> name.startsWith("blob-"))
                 .toList();
+    }
+
+    /** Returns the size of the file in which the node's state store has its chunks. */
+    static int measureStoreBytes(SimulatedNode node) {
+        try (Disk.File file = node.getDisk().openFile("states")) {
+            return file.readAll().length;
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    /** Changes one byte of each chunk in the node's state store. */
+    static void corruptStore(SimulatedNode node) throws IOException {
+        try (Disk.File file = node.getDisk().openFile("states")) {
+            byte[] content = file.readAll();
+            for (int offset = 0; offset < content.length; offset += 4096) {
+                content[offset] ^= 1;
+            }
+            file.write(0, content);
+        }
     }
 
     static void corruptBlobs(SimulatedNode node) throws IOException {

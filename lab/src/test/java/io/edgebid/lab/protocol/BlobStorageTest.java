@@ -22,6 +22,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Blobs are durable, repaired, verified, backed up and deleted. */
+@BlobRoute
 class BlobStorageTest extends AbstractCheckpointTest {
     @Test
     void confirmedBlobSurvivesAPowerLossOfTheOriginAndOneOfItsDisks() {

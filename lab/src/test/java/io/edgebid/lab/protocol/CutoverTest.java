@@ -164,6 +164,29 @@ class CutoverTest extends AbstractCutoverTest {
         city.awaitAnswer(startOffload(TASK, 30_000));
 
         assertThat(awaitGapMillis(1, 20_000)).isLessThan(2 * MAX_GAP_MILLIS);
+        assertThat(chunks.listFrames().stream()
+                        .mapToInt(sent -> sent.frame()
+                                .getStateTransfer()
+                                .getChunks()
+                                .getData()
+                                .size())
+                        .sum())
+                .isBetween(stateSize, stateSize + 5 * 4096);
+        assertNoStateLost(TASK);
+    }
+
+    @Test
+    @BlobRoute
+    void blobReachesTheWinnerBeforeTheSourceStops() {
+        startCity(CityFixture.builder().addSite(createColdSite(ORIGIN)).addSite(createColdSite(HOST)));
+        city.submitTask(ORIGIN, createChat());
+        awaitReady(TASK);
+        city.advanceMillis(5000);
+        FrameCapture chunks = city.recordFrames(sent -> isChunk(sent) && !sent.isLocal());
+
+        city.awaitAnswer(startOffload(TASK, 30_000));
+
+        assertThat(awaitGapMillis(1, 20_000)).isLessThan(2 * MAX_GAP_MILLIS);
         assertThat(chunks.listFrames()).hasSize(16);
         assertNoStateLost(TASK);
     }

@@ -106,6 +106,7 @@ class LargeCheckpointTest extends AbstractCheckpointTest {
     }
 
     @Test
+    @BlobRoute
     void confirmWaitsUntilTwoDisksOfTheOriginHaveTheBlob() {
         startTaskAtOrigin();
         SimulatedNode leader = city.getLeader(ORIGIN);
@@ -124,6 +125,7 @@ class LargeCheckpointTest extends AbstractCheckpointTest {
     }
 
     @Test
+    @BlobRoute
     void blobCrossesTheLinkOnceAndAtTheLimitedRate() {
         startTaskAtOrigin();
         FrameCapture chunks = city.recordFrames(sent -> isChunk(sent) && !sent.isLocal());
@@ -146,9 +148,12 @@ class LargeCheckpointTest extends AbstractCheckpointTest {
     void smallCheckpointsSendNoBlobFrame() {
         stateSize = Checkpoints.MAX_INLINE_BYTES;
         startTaskAtOrigin();
-        FrameCapture frames = city.recordFrames(
-                sent -> List.of(Frame.BodyCase.BLOB_TRANSFER, Frame.BodyCase.BLOB_COMMAND, Frame.BodyCase.BLOB_REPORT)
-                        .contains(sent.frame().getBodyCase()));
+        FrameCapture frames = city.recordFrames(sent -> List.of(
+                        Frame.BodyCase.STATE_TRANSFER,
+                        Frame.BodyCase.BLOB_TRANSFER,
+                        Frame.BodyCase.BLOB_COMMAND,
+                        Frame.BodyCase.BLOB_REPORT)
+                .contains(sent.frame().getBodyCase()));
 
         awaitMove(city.offloadTask(ORIGIN, TASK), HOST);
         city.advanceMillis(10_000);

@@ -140,8 +140,10 @@ class LateStateTest extends AbstractCheckpointTest {
         restartWorker();
         city.advanceMillis(5000);
 
-        awaitNextExecution(chunks::stopCapture, 5000);
+        chunks.stopCapture();
+        city.advanceMillis(5000);
 
+        assertThat(states.listExecutions(TASK)).hasSize(2);
         assertNoStateLost(TASK);
     }
 
@@ -171,6 +173,7 @@ class LateStateTest extends AbstractCheckpointTest {
     }
 
     @Test
+    @BlobRoute
     void newLeaderRestartsATaskWhoseAwaitedStateIsNeverRepeatedAndShowsTheLoss() {
         startPendingTaskBesideACutOffSite(100_000);
         city.interceptFrames(isTo(ORIGIN).and(AbstractCheckpointTest::isChunk));
@@ -209,6 +212,7 @@ class LateStateTest extends AbstractCheckpointTest {
     }
 
     @Test
+    @BlobRoute
     void lateStateWhoseBlobIsLostIsShownAndDoesNotBlockItsHost() throws IOException {
         startTaskAtHost(100_000, /* nextSite= */ "");
         stopIsolatedWorker();

@@ -61,8 +61,9 @@ class OriginCopyTest extends AbstractCheckpointTest {
         awaitNextExecution(() -> city.listNodes(ORIGIN).forEach(node -> node.restart(DiskState.INTACT)), 30_000);
 
         assertAtMostTenSecondsLost(TASK);
-        city.advanceMillis(10_000);
-        city.listNodes(SPARE).forEach(node -> assertThat(listBlobFiles(node)).isEmpty());
+        city.advanceMillis(15_000);
+        city.listNodes(SPARE)
+                .forEach(node -> assertThat(measureStoreBytes(node)).isZero());
     }
 
     @Test
@@ -76,6 +77,7 @@ class OriginCopyTest extends AbstractCheckpointTest {
     }
 
     @Test
+    @BlobRoute
     void witnessThatStopsDeliveringDelaysARestartForAtMostTwentySecondsAndTheLossIsShown() {
         List<String> ids = restartOriginBehindThinWitness();
 
@@ -103,6 +105,7 @@ class OriginCopyTest extends AbstractCheckpointTest {
     }
 
     @Test
+    @BlobRoute
     void statesBeyondTheCheckpointRateLoseOverTenSecondsOnlyWithAnError() {
         List<String> ids = startLargeStatesOnThinUplink(40);
         List<String> withoutError = listTasksWithoutError(ids);
@@ -118,6 +121,7 @@ class OriginCopyTest extends AbstractCheckpointTest {
     @ExpectedToFail(
             value = "Known issue: 40 states of 1 MiB need 11.2 s at the host's checkpoint_rate_mbps",
             withExceptions = AssertionError.class)
+    @BlobRoute
     void statesBeyondTheCheckpointRateLoseAtMostTenSeconds() {
         List<String> ids = startLargeStatesOnThinUplink(40);
 
@@ -128,6 +132,7 @@ class OriginCopyTest extends AbstractCheckpointTest {
     }
 
     @Test
+    @BlobRoute
     void errorEndsOnceTheStatesFitTheCheckpointRate() {
         List<String> ids = startLargeStatesOnThinUplink(40);
         assertThat(listTasksWithoutError(ids)).hasSizeLessThan(ids.size());

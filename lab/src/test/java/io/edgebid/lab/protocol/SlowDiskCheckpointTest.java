@@ -63,6 +63,7 @@ class SlowDiskCheckpointTest extends AbstractCheckpointTest {
 
     /** An origin without requests writes nothing to its log, so its leader does not hand over. */
     @Test
+    @BlobRoute
     void idleOriginWhoseLeaderHasAStalledDiskKeepsCopyingCheckpoints() {
         startTaskAtOrigin();
         awaitNextExecution(() -> city.offloadTask(ORIGIN, TASK), 2000);
@@ -100,6 +101,7 @@ class SlowDiskCheckpointTest extends AbstractCheckpointTest {
 
     /** As a voter does whose queue of fetches is full. */
     @Test
+    @BlobRoute
     void oneVoterThatFailsEveryCopyStopsNoCheckpoint() {
         startCity(CityFixture.builder().addSite(ORIGIN, 4, 1));
         SimulatedNode failing = findFollower();
@@ -156,6 +158,7 @@ class SlowDiskCheckpointTest extends AbstractCheckpointTest {
     }
 
     @Test
+    @BlobRoute
     void snapshotOfARunningVoterWithASlowDiskHasEveryState() throws IOException {
         List<String> taskIds = assertCompleteBackup(_ -> {});
 
@@ -176,6 +179,7 @@ class SlowDiskCheckpointTest extends AbstractCheckpointTest {
     @ExpectedToFail(
             value = "Known issue: a large state is committed before the third voter has written its file",
             withExceptions = AssertionError.class)
+    @BlobRoute
     void snapshotOfAVoterThatWasSlowBeforeTheFirstStatesHasEveryState() throws IOException {
         startCity(CityFixture.builder().addSite(ORIGIN, 3, 12));
         SimulatedNode slow = findFollower();
@@ -188,6 +192,7 @@ class SlowDiskCheckpointTest extends AbstractCheckpointTest {
 
     /** The removal, an optional step of a restore, makes the host drop its own copies. */
     @Test
+    @BlobRoute
     void snapshotOfARunningVoterWithASlowDiskHasTheStatesOfTasksAtAnotherSite() throws IOException {
         startCity(CityFixture.builder().addSite(ORIGIN, 3, 12).addSite(HOST, 3, 12));
         SimulatedNode slow = findFollower();
@@ -206,6 +211,7 @@ class SlowDiskCheckpointTest extends AbstractCheckpointTest {
     }
 
     @Test
+    @BlobRoute
     void earlierStatesAreDeletedOnceTheSlowDiskHasRecovered() {
         startCity(CityFixture.builder().addSite(ORIGIN, 3, 12));
         SimulatedNode slow = findFollower();
@@ -257,6 +263,7 @@ class SlowDiskCheckpointTest extends AbstractCheckpointTest {
     }
 
     @Test
+    @BlobRoute
     void guestShowsACheckpointErrorWhileTwoVotersOfItsHostCannotStoreItsStates() {
         startTaskAtOrigin();
         awaitNextExecution(() -> city.offloadTask(ORIGIN, TASK), 2000);

@@ -10,7 +10,6 @@ import io.edgebid.core.model.Directory;
 import io.edgebid.core.proto.ClientRequest;
 import io.edgebid.core.proto.SiteMessage;
 import io.edgebid.core.proto.TaskSpec;
-import io.edgebid.core.proto.TaskState;
 import io.edgebid.lab.scenario.WorkloadEvent.DiskState;
 import io.edgebid.lab.simulation.CityFixture;
 import io.edgebid.lab.simulation.CityFixture.FrameCapture;
@@ -115,9 +114,9 @@ class WitnessRouteTest extends AbstractCheckpointTest {
         awaitNextExecution(() -> restartSite(ORIGIN), 30_000);
 
         assertAtMostTenSecondsLost(TASK);
-        city.advanceMillis(10_000);
+        city.advanceMillis(15_000);
         assertThat(WITNESSES.stream().flatMap(witness -> city.listNodes(witness).stream()))
-                .allSatisfy(node -> assertThat(listBlobFiles(node)).isEmpty());
+                .allSatisfy(node -> assertThat(measureStoreBytes(node)).isZero());
     }
 
     @Test
@@ -126,7 +125,7 @@ class WitnessRouteTest extends AbstractCheckpointTest {
         shutDownHostWithoutOrigin();
         for (String witness : WITNESSES) {
             for (SimulatedNode node : city.listNodes(witness)) {
-                corruptBlobs(node);
+                corruptStore(node);
             }
         }
 
@@ -247,6 +246,7 @@ class WitnessRouteTest extends AbstractCheckpointTest {
     }
 
     @Test
+    @BlobRoute
     void removalOfTheOriginDeletesTheStateAtAWitness() {
         String witness = startTaskAndFindFirstWitness();
         shutDownHostWithoutOrigin();
@@ -316,7 +316,7 @@ class WitnessRouteTest extends AbstractCheckpointTest {
                 isTo(ORIGIN).and(isFrom(witness).or(isFrom(ORIGIN)).negate()).and(AbstractCheckpointTest::isChunk));
         restartSite(ORIGIN);
         city.advanceMillis(10_000 + delayMillis);
-        assertThat(city.getTask(ORIGIN, TASK).getState()).isEqualTo(TaskState.TASK_STATE_PENDING);
+        assertThat(states.listExecutions(TASK)).hasSize(1);
 
         restartSite(witness);
         city.advanceMillis(3000);

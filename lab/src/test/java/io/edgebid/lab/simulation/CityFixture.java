@@ -366,6 +366,7 @@ public final class CityFixture {
 
     /** Every pair of sites has a round trip of 10 ms unless {@link #addLink} says otherwise. */
     public static final class Builder {
+        private Predicate<NodeId> hasStateStore = _ -> true;
         private final List<CitySite> sites = new ArrayList<>();
         private final Map<Set<String>, CityLink> linksByPair = new LinkedHashMap<>();
         private NegotiationPolicy policy = NegotiationPolicy.DEFAULT;
@@ -412,11 +413,18 @@ public final class CityFixture {
             return this;
         }
 
+        /** The other nodes handle large states as those of release 0.5.0 do. */
+        public Builder setStateStores(Predicate<NodeId> nodes) {
+            hasStateStore = nodes;
+            return this;
+        }
+
         /** Boots the city and advances time until it is ready. */
         public CityFixture startCity() {
             City city = new City("test", sites, List.copyOf(linksByPair.values()));
             return new CityFixture(
-                    new SimulatedCity(city, new SimulationSettings(seed, City.PROCESS_PER_MACHINE, policy)),
+                    new SimulatedCity(
+                            city, new SimulationSettings(seed, City.PROCESS_PER_MACHINE, policy), hasStateStore),
                     ledgerFormatsBySite);
         }
     }

@@ -96,7 +96,9 @@ record BlobFiles(Disk disk) {
     boolean readBlob(BlobReference blob, byte[] buffer) {
         String name = formatName(blob);
         try (Disk.File file = disk.openFile(name)) {
-            if (file.readInto(buffer) >= blob.getSize() && hasChecksum(blob, buffer)) {
+            ByteBuffer content = ByteBuffer.wrap(buffer, 0, blob.getSize());
+            file.read(0, content);
+            if (!content.hasRemaining() && hasChecksum(blob, buffer)) {
                 return true;
             }
         } catch (IOException e) {

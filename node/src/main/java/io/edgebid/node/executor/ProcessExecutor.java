@@ -2,12 +2,15 @@ package io.edgebid.node.executor;
 
 import static java.util.Objects.requireNonNullElse;
 
+import io.edgebid.core.model.Checkpoints;
 import io.edgebid.core.proto.Assignment;
 import io.edgebid.core.proto.CatalogStatus;
 import io.edgebid.core.proto.ModelCatalog;
 import io.edgebid.core.proto.ModelDeviceNeeds;
 import io.edgebid.core.proto.ModelFetch;
 import io.edgebid.core.proto.ModelServerLimits;
+import io.edgebid.core.state.StateFile;
+import io.edgebid.core.state.StateFileException;
 import io.edgebid.core.worker.LoadSample;
 import io.edgebid.core.worker.ModelStore;
 import io.edgebid.core.worker.PreparedExecution;
@@ -19,6 +22,7 @@ import io.edgebid.node.executor.command.ProcessContext;
 import io.edgebid.node.executor.command.TaskLaunch;
 import io.edgebid.node.executor.command.TaskProcess;
 import io.edgebid.node.executor.control.ControlSelector;
+import io.edgebid.node.executor.control.StagedStates;
 import io.edgebid.node.executor.control.TaskLogs;
 import io.edgebid.node.executor.driver.SandboxDriver;
 import io.edgebid.node.executor.driver.TaskDriver;
@@ -140,6 +144,7 @@ public final class ProcessExecutor implements TaskExecutor, AutoCloseable {
                 new ControlSelector(),
                 new TaskLogs(),
                 cgroups,
+                new StagedStates(),
                 loop,
                 config.getStopTimeoutMs());
         this.servers = new ModelServers(context, models::get, resources, releases);
@@ -252,6 +257,24 @@ public final class ProcessExecutor implements TaskExecutor, AutoCloseable {
     /** Returns why the memory and processor limits of its processes are not enforced, or null. */
     public @Nullable String findLimitsError() {
         return context.cgroups().findError();
+    }
+
+    /** A state that fits the heap reaches a process with its assignment, as it may have to on standard input. */
+    @Override
+    public @Nullable StateFile findStateFile(Assignment assignment, long sizeBytes) {
+        if (sizeBytes <= Checkpoints.MAX_STATE_BYTES) {
+            return null;
+        }
+        try {
+            return context.stagedStates().openFile(assignment.getHoldId());
+        } catch (IOException e) {
+            throw new StateFileException("cannot create a temporary file: " + e);
+        }
+    }
+
+    @Override
+    public void releaseStateFile(long holdId) {
+        context.stagedStates().releaseFile(holdId);
     }
 
     @Override

@@ -5,20 +5,30 @@ import static io.edgebid.core.proto.ExecutionPhase.EXECUTION_PHASE_STARTED;
 import static io.edgebid.core.proto.ExecutionPhase.EXECUTION_PHASE_STOPPED;
 
 import com.google.protobuf.ByteString;
+import io.edgebid.core.model.Checkpoints;
 import io.edgebid.core.model.Cutovers;
 import io.edgebid.core.model.Timing;
 import io.edgebid.core.proto.Assignment;
 import io.edgebid.core.proto.TaskSpec;
+import io.edgebid.core.state.ByteRange;
+import io.edgebid.core.worker.TaskExecutor.AnnouncedState;
 import io.edgebid.core.worker.TaskExecutor.Execution;
 import io.edgebid.core.worker.TaskExecutor.Progress;
 import io.edgebid.node.executor.FaultInjector.Fault;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
 
 /** Computes, from a {@link WorkProfile}, how many results a task has produced. */
 final class SimulatedExecution implements Execution {
     /** A declared state is reported once a second, and also on request and at the end. */
     private static final long SNAPSHOT_INTERVAL_MS = 1000;
+
+    /** A state file is announced as often as a worker would store a large state that is reported in lines. */
+    private static final long FILE_INTERVAL_MS = 3500;
 
     private final Assignment assignment;
     private final TaskSpec spec;
@@ -32,6 +42,12 @@ final class SimulatedExecution implements Execution {
     private long emittedResultCount;
     private long emittedVersion;
     private Progress progress;
+    /** The declared state as of its latest announcement, if the task has a state file. */
+    private final @Nullable SyntheticState fileState;
+    /** Null while the store has no state of which these are the changes. */
+    private @Nullable List<ByteRange> changedRanges;
+
+    private boolean announced;
 
     /** {@code instance} has been given the assignment's state. */
     SimulatedExecution(
@@ -50,6 +66,11 @@ final class SimulatedExecution implements Execution {
         this.sizer = sizer;
         this.fault = faults.chooseFault(assignment, instance.getSlots());
         this.startNanos = nowNanos;
+        SyntheticState restored = instance.findFileState();
+        this.changedRanges = restored == null ? null : new ArrayList<>();
+        this.fileState = assignment.getStateStore() && instance.getWork().stateBytes() > Checkpoints.MAX_INLINE_BYTES
+                ? Objects.requireNonNullElseGet(restored, () -> new SyntheticState(spec.getId(), instance.getWork()))
+                : null;
         this.advancedNanos = nowNanos;
         this.progress = new Progress(EXECUTION_PHASE_STARTED, instance.getSlots(), ByteString.EMPTY);
         updateReadiness();
@@ -75,6 +96,17 @@ final class SimulatedExecution implements Execution {
     public int getRestoreMs() {
         long restoreNanos = Math.min(instance.estimateRestoreNanos(countResults()), Cutovers.MAX_PREPARATION);
         return (int) Math.ceil(Timing.toMillis(restoreNanos));
+    }
+
+    @Override
+    public @Nullable AnnouncedState takeAnnouncedState() {
+        if (!announced || fileState == null) {
+            return null;
+        }
+        announced = false;
+        AnnouncedState state = new AnnouncedState(fileState.createCopy(), changedRanges, () -> {});
+        changedRanges = new ArrayList<>();
+        return state;
     }
 
     @Override
@@ -113,10 +145,10 @@ final class SimulatedExecution implements Execution {
         if (progress.phase() != EXECUTION_PHASE_READY) {
             return;
         }
-        StateImage image = instance.getImage();
-        if (image != null) {
-            if (requested || computeVersion() - emittedVersion >= SNAPSHOT_INTERVAL_MS) {
-                progress = new Progress(EXECUTION_PHASE_READY, progress.slots(), takeSnapshot(image));
+        if (instance.declaresState()) {
+            long intervalMs = fileState == null || changedRanges == null ? SNAPSHOT_INTERVAL_MS : FILE_INTERVAL_MS;
+            if (requested || computeVersion() - emittedVersion >= intervalMs) {
+                progress = new Progress(EXECUTION_PHASE_READY, progress.slots(), takeSnapshot());
             }
             return;
         }
@@ -129,9 +161,19 @@ final class SimulatedExecution implements Execution {
         }
     }
 
-    private ByteString takeSnapshot(StateImage image) {
+    /** Returns no bytes if the state is announced as a file. */
+    private ByteString takeSnapshot() {
         emittedVersion = computeVersion();
-        return image.takeSnapshot(emittedVersion, countResults());
+        if (fileState == null) {
+            return instance.getImage().takeSnapshot(emittedVersion, countResults());
+        }
+        fileState.advanceTo(emittedVersion, countResults(), (start, end) -> {
+            if (changedRanges != null) {
+                changedRanges.add(new ByteRange(start, end - start));
+            }
+        });
+        announced = true;
+        return ByteString.EMPTY;
     }
 
     private long computeVersion() {
@@ -158,12 +200,11 @@ final class SimulatedExecution implements Execution {
     }
 
     private ByteString createFinalState() {
-        StateImage image = instance.getImage();
-        if (image == null) {
+        if (!instance.declaresState()) {
             long resultCount = countResults();
             return SimulatedStates.createState(spec, resultCount, sizer.chooseSize(spec, resultCount));
         }
         listener.onFinalState(assignment, computeVersion());
-        return takeSnapshot(image);
+        return takeSnapshot();
     }
 }

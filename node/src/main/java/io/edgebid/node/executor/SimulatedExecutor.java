@@ -1,8 +1,12 @@
 package io.edgebid.node.executor;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.protobuf.ByteString;
+import io.edgebid.core.model.Checkpoints;
 import io.edgebid.core.proto.Assignment;
 import io.edgebid.core.proto.TaskSpec;
+import io.edgebid.core.state.StateFile;
 import io.edgebid.core.worker.ModelStore;
 import io.edgebid.core.worker.PreparedExecution;
 import io.edgebid.core.worker.TaskExecutor;
@@ -14,6 +18,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Simulates inference by computing, from a {@link WorkProfile}, how many results are due. Tasks on one machine share
@@ -27,6 +32,7 @@ public final class SimulatedExecutor implements TaskExecutor {
     private final FaultInjector faults;
     private final SimulatedStates.Sizer sizer;
     private final Map<Integer, PrefillScheduler> prefillSchedulersByMachine = new HashMap<>();
+    private final Map<Long, SyntheticFile> filesByHoldId = new HashMap<>();
     private StateListener stateListener = StateListener.NONE;
 
     public SimulatedExecutor(EventLoop loop) {
@@ -66,6 +72,28 @@ public final class SimulatedExecutor implements TaskExecutor {
         }
     }
 
+    /** A task that declares a large state gets it in a file. */
+    @Override
+    public @Nullable StateFile findStateFile(Assignment assignment, long sizeBytes) {
+        try {
+            DeclaredWork work =
+                    DeclaredWork.parseParameters(assignment.getSpec().getParameters());
+            return work.stateBytes() <= Checkpoints.MAX_INLINE_BYTES && sizeBytes <= Checkpoints.MAX_STATE_BYTES
+                    ? null
+                    : filesByHoldId.computeIfAbsent(
+                            assignment.getHoldId(),
+                            _ -> new SyntheticFile(assignment.getSpec().getId(), work));
+        } catch (StartException _) {
+            // Its start reports that.
+            return null;
+        }
+    }
+
+    @Override
+    public void releaseStateFile(long holdId) {
+        filesByHoldId.remove(holdId);
+    }
+
     @Override
     public ModelStore getModelStore() {
         return models;
@@ -89,8 +117,13 @@ public final class SimulatedExecutor implements TaskExecutor {
 
     private Execution startExecution(
             Assignment assignment, SimulatedInstance instance, long nowNanos, LongConsumer onChanged) {
-        instance.restoreState(assignment.getCheckpoint().getState(), nowNanos, () -> onChanged.accept(loop.nanoTime()));
-        if (instance.getImage() != null) {
+        Runnable onReady = () -> onChanged.accept(loop.nanoTime());
+        if (assignment.getCheckpoint().hasStored()) {
+            instance.restoreFile(requireNonNull(filesByHoldId.get(assignment.getHoldId())), nowNanos, onReady);
+        } else {
+            instance.restoreState(assignment.getCheckpoint().getState(), nowNanos, onReady);
+        }
+        if (instance.declaresState()) {
             stateListener.onStateRestored(assignment, instance.getVersion(), instance.isStateValid());
         }
         return new SimulatedExecution(assignment, instance, faults, sizer, stateListener, nowNanos);
@@ -99,12 +132,14 @@ public final class SimulatedExecutor implements TaskExecutor {
     private final class Preparation implements PreparedExecution {
         private final SimulatedInstance instance;
         private final LongConsumer onChanged;
+        private final long holdId;
         private final long startNanos;
         private final long failureDelayNanos;
 
         Preparation(Assignment assignment, SimulatedInstance instance, long nowNanos, LongConsumer onChanged) {
             this.instance = instance;
             this.onChanged = onChanged;
+            this.holdId = assignment.getHoldId();
             this.startNanos = nowNanos;
             this.failureDelayNanos = faults.choosePreparationFailureDelayNanos(assignment);
             if (failureDelayNanos != Fault.NEVER && failureDelayNanos > 0) {
@@ -116,6 +151,12 @@ public final class SimulatedExecutor implements TaskExecutor {
         @Override
         public void update(ByteString state, long nowNanos) {
             instance.prepareState(state, nowNanos, () -> onChanged.accept(loop.nanoTime()));
+        }
+
+        @Override
+        public void updateFromFile(long nowNanos) {
+            instance.restoreFile(
+                    requireNonNull(filesByHoldId.get(holdId)), nowNanos, () -> onChanged.accept(loop.nanoTime()));
         }
 
         @Override

@@ -18,7 +18,12 @@ final class SimulatedInstance {
     private final Prefill prefill;
     private final List<Integer> slots;
     private final Runnable slotReleaser;
-    private final @Nullable StateImage image;
+    private final String taskId;
+    /** Created on first use, since a task whose state is in the state store has none. */
+    private @Nullable StateImage image;
+    /** The latest restored state, if it came from a file. */
+    private @Nullable SyntheticState fileState;
+
     private boolean restored;
     private boolean stateValid;
     private long resultCount;
@@ -37,7 +42,7 @@ final class SimulatedInstance {
         this.prefill = prefill;
         this.slots = slots;
         this.slotReleaser = slotReleaser;
-        this.image = work.stateBytes() == 0 ? null : new StateImage(spec.getId(), work);
+        this.taskId = spec.getId();
     }
 
     WorkProfile getProfile() {
@@ -48,9 +53,24 @@ final class SimulatedInstance {
         return slots;
     }
 
-    /** Returns null if the task declares no state. */
+    DeclaredWork getWork() {
+        return work;
+    }
+
+    boolean declaresState() {
+        return work.stateBytes() > 0;
+    }
+
+    /** Returns the declared state that was restored from a file, or null. */
     @Nullable
+    SyntheticState findFileState() {
+        return fileState;
+    }
+
     StateImage getImage() {
+        if (image == null) {
+            image = new StateImage(taskId, work);
+        }
         return image;
     }
 
@@ -79,7 +99,7 @@ final class SimulatedInstance {
 
     /** As {@link #restoreState}, but a declared context is part of the state, and is not prefilled before that arrives. */
     void prepareState(ByteString state, long nowNanos, Runnable onReady) {
-        if (image != null && state.isEmpty()) {
+        if (declaresState() && state.isEmpty()) {
             prefill.notifyAtEnd(nowNanos, onReady);
         } else {
             restoreState(state, nowNanos, onReady);
@@ -91,9 +111,25 @@ final class SimulatedInstance {
      * onReady} runs later, if the instance is not ready at once.
      */
     void restoreState(ByteString state, long nowNanos, Runnable onReady) {
+        restore(() -> readState(state), nowNanos, onReady);
+    }
+
+    /** As {@link #restoreState}. */
+    void restoreFile(SyntheticFile file, long nowNanos, Runnable onReady) {
+        restore(() -> readFile(file), nowNanos, onReady);
+    }
+
+    private void readFile(SyntheticFile file) {
+        fileState = file.findState();
+        stateValid = fileState != null;
+        resultCount = fileState == null ? 0 : fileState.getResultCount();
+        version = fileState == null ? 0 : fileState.getVersion();
+    }
+
+    private void restore(Runnable reader, long nowNanos, Runnable onReady) {
         long previousResultCount = resultCount;
         long previousVersion = version;
-        readState(state);
+        reader.run();
         long totalTokenCount = countContextTokens(resultCount);
         if (!restored || resultCount < previousResultCount || version < previousVersion) {
             prefill.restart(totalTokenCount, nowNanos);
@@ -121,7 +157,9 @@ final class SimulatedInstance {
 
     private void readState(ByteString state) {
         OptionalLong stateResultCount = SimulatedStates.readResultCount(state);
-        OptionalLong stateVersion = image == null ? OptionalLong.of(0) : image.restoreCopy(state);
+        fileState = null;
+        OptionalLong stateVersion =
+                declaresState() && !state.isEmpty() ? getImage().restoreCopy(state) : OptionalLong.of(0);
         boolean usable = stateResultCount.isPresent() && stateVersion.isPresent();
         resultCount = usable ? stateResultCount.getAsLong() : 0;
         version = usable ? stateVersion.getAsLong() : 0;
@@ -136,7 +174,7 @@ final class SimulatedInstance {
 
     /** A declared context changes by the same fraction as the declared state. */
     private long countNewTokens(long previousResultCount, long previousVersion) {
-        if (image == null || work.contextTokens() == 0) {
+        if (!declaresState() || work.contextTokens() == 0) {
             return profile.countPrefillTokens(previousResultCount, resultCount);
         }
         double changedBytes = work.changedBytesPerS() * ((version - previousVersion) / 1e3);

@@ -21,14 +21,14 @@ final class StateImage {
         this.taskId = taskId;
         this.work = work;
         state = new SyntheticState(taskId, work);
-        pages = new ByteString[Math.ceilDiv(state.getSizeBytes(), PAGE_BYTES)];
+        pages = new ByteString[Math.ceilDiv(state.getLength(), PAGE_BYTES)];
         dirtyPages.set(0, pages.length);
     }
 
     /** Returns nothing if {@code copy} differs in any byte from the version that it names. Otherwise adopts that version. */
     OptionalLong restoreCopy(ByteString copy) {
         OptionalLong version = state.readVersion(copy);
-        if (version.isEmpty() || copy.size() != state.getSizeBytes()) {
+        if (version.isEmpty() || copy.size() != state.getLength()) {
             return OptionalLong.empty();
         }
         moveTo(version.getAsLong(), SimulatedStates.readResultCount(copy).orElseThrow());
@@ -60,7 +60,7 @@ final class StateImage {
         for (int index = dirtyPages.nextSetBit(0); index >= 0; index = dirtyPages.nextSetBit(index + 1)) {
             int start = index * PAGE_BYTES;
             pages[index] = UnsafeByteOperations.unsafeWrap(
-                    state.readBytes(start, Math.min(state.getSizeBytes(), start + PAGE_BYTES)));
+                    state.readBytes(start, Math.min(state.getLength(), start + PAGE_BYTES)));
         }
         dirtyPages.clear();
     }

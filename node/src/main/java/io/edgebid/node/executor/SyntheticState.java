@@ -3,6 +3,7 @@ package io.edgebid.node.executor;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
+import io.edgebid.core.state.ReadOnlyStateFile;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.Map;
@@ -17,7 +18,7 @@ import java.util.TreeMap;
  * <p>In each second of work, the task overwrites one contiguous run of the body at a constant rate, from a random
  * offset. The header extends that of {@link SimulatedStates} with the version and a checksum of both.
  */
-final class SyntheticState {
+final class SyntheticState implements ReadOnlyStateFile {
     static final int HEADER_BYTES = SimulatedStates.HEADER_BYTES + 2 * Long.BYTES;
 
     private static final int RUN_DURATION_MS = 1000;
@@ -46,8 +47,30 @@ final class SyntheticState {
         changedBytesPerS = work.changedBytesPerS();
     }
 
-    int getSizeBytes() {
+    private SyntheticState(SyntheticState original) {
+        seed = original.seed;
+        sizeBytes = original.sizeBytes;
+        changedBytesPerS = original.changedBytesPerS;
+        runsByOffset.putAll(original.runsByOffset);
+        version = original.version;
+        resultCount = original.resultCount;
+    }
+
+    SyntheticState createCopy() {
+        return new SyntheticState(this);
+    }
+
+    @Override
+    public long getSizeBytes() {
         return sizeBytes;
+    }
+
+    int getLength() {
+        return sizeBytes;
+    }
+
+    long getResultCount() {
+        return resultCount;
     }
 
     long getVersion() {
@@ -92,7 +115,17 @@ final class SyntheticState {
 
     /** Returns the current content from {@code start} up to {@code end}. */
     byte[] readBytes(int start, int end) {
-        ByteBuffer output = ByteBuffer.allocate(end - start).order(ByteOrder.LITTLE_ENDIAN);
+        byte[] content = new byte[end - start];
+        readBytes(start, content, 0, content.length);
+        return content;
+    }
+
+    @Override
+    public void readBytes(long startOffset, byte[] buffer, int bufferOffset, int length) {
+        int start = (int) startOffset;
+        int end = start + length;
+        ByteBuffer output =
+                ByteBuffer.wrap(buffer, bufferOffset, length).slice().order(ByteOrder.LITTLE_ENDIAN);
         if (start < HEADER_BYTES) {
             ByteBuffer header = SimulatedStates.putHeader(ByteBuffer.allocate(HEADER_BYTES), resultCount)
                     .putLong(version)
@@ -104,7 +137,6 @@ final class SyntheticState {
             Integer nextOffset = runsByOffset.higherKey(offset);
             generateBytes(getRunAt(offset), offset, nextOffset == null ? end : Math.min(end, nextOffset), output);
         }
-        return output.array();
     }
 
     private int countWrittenBytes(long elapsedMs, int bodyBytes) {

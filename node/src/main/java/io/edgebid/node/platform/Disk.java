@@ -29,8 +29,8 @@ public interface Disk {
         /** Writes all of {@code data}, extending the file if needed. {@code offset} is at most the file's size. */
         void write(long offset, byte[] data) throws IOException;
 
-        /** Fills the start of {@code buffer} from the start of the file, and returns the number of bytes. */
-        int readInto(byte[] buffer) throws IOException;
+        /** Fills {@code buffer} from {@code offset} on. It has bytes remaining only if the file ends first. */
+        void read(long offset, ByteBuffer buffer) throws IOException;
 
         /** Writes the remaining bytes of {@code data} as {@link #write(long, byte[])} does. */
         void write(long offset, ByteBuffer data) throws IOException;

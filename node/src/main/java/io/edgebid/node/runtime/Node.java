@@ -14,9 +14,11 @@ import io.edgebid.core.model.NodeId;
 import io.edgebid.core.model.RequestClasses;
 import io.edgebid.core.model.Site;
 import io.edgebid.core.model.Timing;
+import io.edgebid.core.origin.Placements;
 import io.edgebid.core.proto.Assignment;
 import io.edgebid.core.proto.BlobReference;
 import io.edgebid.core.proto.BlobReport;
+import io.edgebid.core.proto.Checkpoint;
 import io.edgebid.core.proto.ClientReply;
 import io.edgebid.core.proto.ClientRequest;
 import io.edgebid.core.proto.CommitteeMessage;
@@ -24,19 +26,25 @@ import io.edgebid.core.proto.Frame;
 import io.edgebid.core.proto.RelayedEnvelope;
 import io.edgebid.core.proto.RequestClass;
 import io.edgebid.core.proto.SiteMessage;
+import io.edgebid.core.proto.StoredState;
 import io.edgebid.core.proto.WorkerReport;
+import io.edgebid.core.state.ReplicaSelector;
 import io.edgebid.core.worker.TaskExecutor;
+import io.edgebid.core.worker.TaskStateStore;
 import io.edgebid.core.worker.Worker;
 import io.edgebid.node.blob.BlobService;
 import io.edgebid.node.platform.EventLoop;
 import io.edgebid.node.platform.FrameReceiver;
 import io.edgebid.node.platform.NodeObserver;
 import io.edgebid.node.platform.Platform;
+import io.edgebid.node.platform.StatePlatform;
 import io.edgebid.node.replication.ReplicatedLog;
 import io.edgebid.node.replication.SiteLog;
+import io.edgebid.node.state.StateService;
 import io.edgebid.node.storage.ExecutionFile;
 import io.edgebid.node.validation.FrameFilter;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
@@ -59,6 +67,8 @@ public final class Node implements NodeService, PausableNode, FrameReceiver {
     private final LedgerReplica replica;
     private final ReplicatedLog log;
     private final BlobService blobs;
+    private final @Nullable StateService stateService;
+    private final @Nullable TaskStateStore states;
     private final ExecutionFile executionFile;
     private final Worker worker;
 
@@ -72,13 +82,22 @@ public final class Node implements NodeService, PausableNode, FrameReceiver {
     private final UplinkMonitor uplink;
     private final SlowLeaderMonitor slowLeaderMonitor;
     private Directory directory;
+    /** As of the last step. Empty on a node that is no member of the log's group. */
+    private List<Integer> voters = List.of();
+
     private @Nullable LeaderRuntime leadership;
     private MoveDurationListener moveDurationListener = MoveDurationListener.NONE;
     private long failedTermCount;
     private boolean forwarderTickScheduled;
     private boolean blobsCopied;
 
-    public Node(NodeSettings settings, Platform platform, TaskExecutor executor, NodeObserver observer) {
+    /** Without a {@code statePlatform}, the node's large states are blobs, as are those of release 0.5.0. */
+    public Node(
+            NodeSettings settings,
+            Platform platform,
+            @Nullable StatePlatform statePlatform,
+            TaskExecutor executor,
+            NodeObserver observer) {
         this.settings = settings;
         this.platform = platform;
         this.loop = platform.loop();
@@ -88,8 +107,24 @@ public final class Node implements NodeService, PausableNode, FrameReceiver {
         Site site = getOwnSite();
         this.incarnation = platform.random().nextLong();
         this.blobs = new BlobService(settings.id(), loop, platform.disk(), this::send, new BlobOwner());
+        if (statePlatform == null) {
+            this.stateService = null;
+            this.states = null;
+        } else {
+            this.stateService = new StateService(
+                    new StateService.Settings(settings.id(), statePlatform.format(), statePlatform.limitBytes()),
+                    statePlatform.loop(),
+                    loop::execute,
+                    platform.disk(),
+                    statePlatform.network());
+            this.states = new TaskStateStore(
+                    stateService,
+                    loop::nanoTime,
+                    statePlatform.secrets(),
+                    () -> new ReplicaSelector(settings.id(), directory, voters));
+        }
         this.executionFile = new ExecutionFile(loop, platform.disk());
-        this.worker = new Worker(incarnation, executor, blobs, executionFile, observer, this::sendWorkerReport);
+        this.worker = new Worker(incarnation, executor, blobs, states, executionFile, observer, this::sendWorkerReport);
         worker.setMachines(site.machines(), settings.id().index());
         this.startNanos = loop.nanoTime();
         this.forwarder = new RequestForwarder(
@@ -106,6 +141,10 @@ public final class Node implements NodeService, PausableNode, FrameReceiver {
 
     public void start() {
         blobs.start();
+        if (states != null) {
+            states.start();
+            limitStateRate();
+        }
         worker.recoverExecutions(executionFile.readExecutions(), loop.nanoTime());
         log.start();
         stepWorker();
@@ -117,6 +156,7 @@ public final class Node implements NodeService, PausableNode, FrameReceiver {
             directory = newDirectory;
             log.replaceSite(getOwnSite());
             worker.setMachines(getOwnSite().machines(), settings.id().index());
+            limitStateRate();
             log.restartTerm();
         }
     }
@@ -166,6 +206,18 @@ public final class Node implements NodeService, PausableNode, FrameReceiver {
             Frame valid = filter.filterFrame(sender, frame);
             if (valid != null) {
                 dispatchFrame(sender, valid, arrivalNanos);
+            }
+        }
+    }
+
+    /** Takes a frame of the state store's network, on that store's loop. */
+    public void receiveStateFrame(NodeId sender, Frame frame) {
+        if (stateService != null && frame.hasStateTransfer() && !sender.equals(settings.id())) {
+            if (filter.isValid(frame)) {
+                stateService.handleTransfer(sender, frame.getStateTransfer());
+            } else {
+                // Reports it like any other invalid frame.
+                loop.execute(() -> filter.filterFrame(sender, frame));
             }
         }
     }
@@ -247,7 +299,7 @@ public final class Node implements NodeService, PausableNode, FrameReceiver {
                 deliverIfLeading(
                         controller -> controller.handleBlobReport(sender.index(), frame.getBlobReport(), nowNanos));
             case COMMITTEE -> handleCommitteeMessage(sender, frame.getCommittee(), nowNanos);
-            case REPLICATION, NODE_CALL, BODY_NOT_SET -> {}
+            case REPLICATION, NODE_CALL, STATE_TRANSFER, BODY_NOT_SET -> {}
         }
     }
 
@@ -303,6 +355,18 @@ public final class Node implements NodeService, PausableNode, FrameReceiver {
     public void measureSite(Consumer<SiteStatistics> onMeasured) {
         deliverIfLeading(controller -> onMeasured.accept(SiteStatistics.measureLedger(
                 controller.describeSite(), getOwnSite(), replica.getLedger(), loop.nanoTime())));
+    }
+
+    /** See {@link StateService#collectStates}, here for the site's own tasks. */
+    public void collectStates(Consumer<StateService.PinnedStates> onPinned) {
+        Ledger ledger = replica.getLedger();
+        List<StoredState> stored = ledger.getTasks().viewAll().stream()
+                .map(task ->
+                        Placements.findLatestCheckpoint(ledger, settings.id().site(), task))
+                .filter(Checkpoint::hasStored)
+                .map(Checkpoint::getStored)
+                .toList();
+        Objects.requireNonNull(stateService, "the node has no state store").collectStates(stored, onPinned);
     }
 
     public List<Assignment> listRunningAssignments() {
@@ -403,12 +467,24 @@ public final class Node implements NodeService, PausableNode, FrameReceiver {
         return lifecycle.isStopped();
     }
 
+    /** Each node of the site gets an equal share of its {@code checkpoint_rate_mbps}. */
+    private void limitStateRate() {
+        Integer rateMbps = getOwnSite().policy().checkpointRateMbps();
+        if (stateService != null) {
+            stateService.setRateLimit(
+                    rateMbps == null
+                            ? Double.POSITIVE_INFINITY
+                            : (double) rateMbps / getOwnSite().listNodes().size());
+        }
+    }
+
     private Site getOwnSite() {
         return directory.getSite(settings.id().site());
     }
 
     private void stepWorker() {
         if (!lifecycle.isStopped()) {
+            voters = log.getVoters();
             worker.step(loop.nanoTime());
             probeSilentLeader();
             slowLeaderMonitor.startSampling();

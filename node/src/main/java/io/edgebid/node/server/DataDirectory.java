@@ -51,6 +51,10 @@ final class DataDirectory implements Closeable {
         return usedBefore;
     }
 
+    Path getLogDirectory() {
+        return copyDetector.directory();
+    }
+
     /** Opens the log's directory, after recording that it was copied or that the operator has marked it as restored. */
     Disk openDisk() throws IOException {
         Disk disk = new FileDisk(copyDetector.directory());

@@ -31,9 +31,7 @@ final class DiscardingDisk implements Disk, Disk.File {
     }
 
     @Override
-    public int readInto(byte[] buffer) {
-        return 0;
-    }
+    public void read(long offset, ByteBuffer buffer) {}
 
     @Override
     public void write(long offset, byte[] data) {}

@@ -53,7 +53,8 @@ public interface NodePlugin {
         return settings;
     }
 
-    default LinkInterceptor createInterceptor() throws IOException {
+    /** {@code networkLoop} is that of the network that uses the result, as for {@link #wrapNetwork}. */
+    default LinkInterceptor createInterceptor(EventLoop networkLoop) throws IOException {
         return LinkInterceptor.NONE;
     }
 
@@ -61,7 +62,7 @@ public interface NodePlugin {
         return disk;
     }
 
-    default Network wrapNetwork(Network network) throws IOException {
+    default Network wrapNetwork(Network network, EventLoop networkLoop) throws IOException {
         return network;
     }
 

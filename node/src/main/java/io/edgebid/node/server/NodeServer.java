@@ -18,12 +18,15 @@ import io.edgebid.node.http.ApiServer;
 import io.edgebid.node.http.ApiWarmUp;
 import io.edgebid.node.http.LogRoutes;
 import io.edgebid.node.metrics.NodeMetrics;
+import io.edgebid.node.platform.Network;
 import io.edgebid.node.platform.NodeObserver;
 import io.edgebid.node.platform.Platform;
+import io.edgebid.node.platform.StatePlatform;
 import io.edgebid.node.runtime.Node;
 import io.edgebid.node.runtime.NodeService;
 import io.edgebid.node.runtime.NodeSettings;
 import io.edgebid.node.runtime.NodeStatus;
+import io.edgebid.node.state.ChunkFormat;
 import io.edgebid.node.transport.NettyEventLoop;
 import io.edgebid.node.transport.SystemdNotifier;
 import io.edgebid.node.transport.Transport;
@@ -59,10 +62,16 @@ public final class NodeServer {
 
     private static final int CLOSE_TIMEOUT_SECONDS = 5;
 
+    /** The nodes to which the state store stays connected. */
+    private static final int MAX_STATE_PEER_COUNT = 256;
+
+    private static final long STATE_STORE_BYTES = 16L << 30;
+
     private final ResolvedConfig config;
     private final NodeId id;
     private final NettyEventLoop loop;
     private final NettyEventLoop apiLoop;
+    private final NettyEventLoop stateLoop;
 
     private final NodePlugin plugin;
     private final NodeSettings settings;
@@ -89,6 +98,7 @@ public final class NodeServer {
         loaded = LoadedConfig.load(config, unitDigest);
         loop = new NettyEventLoop(fatalErrorHandler);
         apiLoop = new NettyEventLoop("api-loop", fatalErrorHandler);
+        stateLoop = new NettyEventLoop("state-loop", fatalErrorHandler);
         systemd = new SystemdNotifier(loop, System.getenv());
         plugin = NodePlugin.load(config, loop);
         settings = plugin.overrideSettings(config.settings());
@@ -97,7 +107,7 @@ public final class NodeServer {
                 config.peers(),
                 loop,
                 loaded.tls(),
-                plugin.createInterceptor(),
+                plugin.createInterceptor(loop),
                 new RateLimitedLog(loop, LOG::warn));
         transport.acceptAppendedNodes(config.settings().directory());
         Channel peerListener = transport.bindListener(config.peerListenAddress(), (_, _, _) -> {});
@@ -114,7 +124,7 @@ public final class NodeServer {
         SplittableRandom random = new SplittableRandom(new SecureRandom().nextLong());
         Platform platform = new Platform(
                 loop,
-                plugin.wrapNetwork(transport),
+                plugin.wrapNetwork(transport, loop),
                 plugin.wrapDisk(dataDirectory.openDisk()),
                 InstantSource.system(),
                 random,
@@ -133,7 +143,7 @@ public final class NodeServer {
         if (executor instanceof SimulatedExecutor simulated) {
             plugin.configureExecutor(simulated, observer);
         }
-        node = new Node(settings, platform, executor, observer);
+        node = new Node(settings, platform, createStatePlatform(), executor, observer);
         calls = new NodeCalls(id, loop, platform.network(), node, platform.recoverableErrorHandler());
         calls.addHandler(
                 NodeCall.BodyCase.LOG_TASK_ID,
@@ -213,6 +223,11 @@ public final class NodeServer {
             labelLogLines();
             transport.keepConnected(List.of());
             node.start();
+            BackupRequests backups = new BackupRequests(
+                    dataDirectory.getLogDirectory(),
+                    stateLoop,
+                    onPinned -> loop.execute(() -> node.collectStates(onPinned)));
+            stateLoop.execute(backups::pollRequest);
             systemd.start(() -> node.getStatus().ready());
             peerListener.config().setAutoRead(true);
             apiListener.config().setAutoRead(true);
@@ -250,6 +265,7 @@ public final class NodeServer {
         FutureTask<Boolean> closing = new FutureTask<>(() -> {
             loop.close();
             apiLoop.close();
+            stateLoop.close();
             dataDirectory.close();
             return true;
         });
@@ -262,6 +278,22 @@ public final class NodeServer {
         } catch (ExecutionException e) {
             throw new IOException("cannot close the data directory: " + e.getCause(), e);
         }
+    }
+
+    private StatePlatform createStatePlatform() throws IOException {
+        Network network = transport.createStateNetwork(
+                stateLoop,
+                plugin.createInterceptor(stateLoop),
+                new RateLimitedLog(stateLoop, LOG::warn),
+                MAX_STATE_PEER_COUNT,
+                (sender, frame, _) -> node.receiveStateFrame(sender, frame));
+        stateLoop.execute(this::labelLogLines);
+        return new StatePlatform(
+                stateLoop,
+                plugin.wrapNetwork(network, stateLoop),
+                ChunkFormat.STANDARD,
+                STATE_STORE_BYTES,
+                new SecureRandom()::nextLong);
     }
 
     private void labelLogLines() {

@@ -164,6 +164,7 @@ final class ProtocolWarmUp implements EventLoop {
                         new Node(
                                 new NodeSettings(id, directory, policy, SNAPSHOT_INTERVAL),
                                 platform,
+                                null,
                                 new SimulatedExecutor(this),
                                 plugin.createWarmUpObserver(site.id(), this)));
             }

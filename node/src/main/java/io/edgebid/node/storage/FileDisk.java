@@ -86,9 +86,10 @@ public final class FileDisk implements Disk {
         @Override
         public byte[] readAll() throws IOException {
             byte[] data = new byte[Math.toIntExact(channel.size())];
-            int byteCount = readInto(data);
-            if (byteCount < data.length) {
-                throw new EOFException("file of " + data.length + " bytes ended at offset " + byteCount);
+            ByteBuffer buffer = ByteBuffer.wrap(data);
+            read(0, buffer);
+            if (buffer.hasRemaining()) {
+                throw new EOFException("file of " + data.length + " bytes ended at offset " + buffer.position());
             }
             return data;
         }
@@ -99,12 +100,15 @@ public final class FileDisk implements Disk {
         }
 
         @Override
-        public int readInto(byte[] buffer) throws IOException {
-            int offset = 0;
-            for (int byteCount = 0; byteCount >= 0 && offset < buffer.length; offset += Math.max(0, byteCount)) {
-                byteCount = channel.read(sliceBuffer(buffer, offset), offset);
+        public void read(long offset, ByteBuffer buffer) throws IOException {
+            int start = buffer.position();
+            for (int byteCount = 0; byteCount >= 0 && buffer.hasRemaining(); ) {
+                int position = buffer.position();
+                byteCount = channel.read(
+                        buffer.slice(position, Math.min(buffer.remaining(), MAX_TRANSFER_BYTES)),
+                        offset + position - start);
+                buffer.position(position + Math.max(0, byteCount));
             }
-            return offset;
         }
 
         @Override
@@ -114,10 +118,6 @@ public final class FileDisk implements Disk {
                 writtenCount +=
                         channel.write(data.slice(data.position() + writtenCount, length), offset + writtenCount);
             }
-        }
-
-        private static ByteBuffer sliceBuffer(byte[] data, int offset) {
-            return ByteBuffer.wrap(data, offset, Math.min(data.length - offset, MAX_TRANSFER_BYTES));
         }
 
         @Override

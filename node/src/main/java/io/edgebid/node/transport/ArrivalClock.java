@@ -17,8 +17,8 @@ import org.jspecify.annotations.Nullable;
  * allocator because Netty calls nothing else before a read.
  */
 final class ArrivalClock extends FixedRecvByteBufAllocator {
-    private final ByteBuf readBuffer;
-    private final LongSupplier clock;
+    private ByteBuf readBuffer;
+    private LongSupplier clock;
     private final LongSupplier unixClock;
     private @Nullable SocketPeeker peeker;
     private long peekedLength;
@@ -40,6 +40,16 @@ final class ArrivalClock extends FixedRecvByteBufAllocator {
         this.unixClock = unixClock;
         maxMessagesPerRead(channel.metadata().defaultMaxMessagesPerRead());
         channel.config().setRecvByteBufAllocator(this);
+    }
+
+    /** As the constructor, but also for a channel that has been read on another loop, which keeps its first allocator. */
+    static ArrivalClock attachClock(Channel channel, ByteBuf readBuffer, LongSupplier clock) {
+        if (channel.config().getRecvByteBufAllocator() instanceof ArrivalClock attached) {
+            attached.readBuffer = readBuffer;
+            attached.clock = clock;
+            return attached;
+        }
+        return new ArrivalClock(channel, readBuffer, clock);
     }
 
     /** Costs one more system call for each read from now on. Without epoll, bytes arrive when they are read. */

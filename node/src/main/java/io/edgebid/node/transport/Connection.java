@@ -3,11 +3,13 @@ package io.edgebid.node.transport;
 import io.edgebid.core.model.NodeId;
 import io.edgebid.node.tls.PeerTls;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.util.ReferenceCountUtil;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.security.cert.CertificateException;
@@ -27,6 +29,9 @@ final class Connection extends ChannelInboundHandlerAdapter implements TlsStream
      */
     static final int ACKNOWLEDGEMENT_TIMEOUT_MILLIS = 1000;
 
+    /** Precedes the handshake of a connection between state stores. No TLS record begins with it. */
+    private static final byte STATE_MARKER = 'S';
+
     private static final int KEEPALIVE_IDLE_SECONDS = 30;
     private static final int HANDSHAKE_TIMEOUT_MILLIS = 10_000;
 
@@ -40,13 +45,15 @@ final class Connection extends ChannelInboundHandlerAdapter implements TlsStream
     private final @Nullable PeerLink dialedPeer;
     private @Nullable PeerLink authenticatedPeer;
     private boolean closed;
+    private boolean inputStarted;
+    private boolean handedOver;
 
     /** {@code channel} is connected. {@code dialedPeer} is null for an accepted one. */
     Connection(Transport transport, Channel channel, PeerTls tls, @Nullable PeerLink dialedPeer) {
         this.transport = transport;
         this.channel = channel;
         this.dialedPeer = dialedPeer;
-        arrivalClock = new ArrivalClock(channel, transport.getBuffers().getReadBuffer(), transport::readClock);
+        arrivalClock = ArrivalClock.attachClock(channel, transport.getBuffers().getReadBuffer(), transport::readClock);
         channel.config().setOption(ChannelOption.SO_KEEPALIVE, true);
         if (channel instanceof EpollSocketChannel socket) {
             socket.config()
@@ -67,6 +74,9 @@ final class Connection extends ChannelInboundHandlerAdapter implements TlsStream
 
     void startHandshake() {
         channel.pipeline().addLast(this);
+        if (isDialed() && transport.isForStates()) {
+            var _ = channel.writeAndFlush(Unpooled.wrappedBuffer(new byte[] {STATE_MARKER}));
+        }
         try {
             stream.startHandshake();
         } catch (SSLException e) {
@@ -74,8 +84,8 @@ final class Connection extends ChannelInboundHandlerAdapter implements TlsStream
         }
     }
 
-    boolean isAuthenticated() {
-        return authenticatedPeer != null;
+    boolean hasLeftHandshake() {
+        return authenticatedPeer != null || handedOver;
     }
 
     boolean isDialed() {
@@ -117,11 +127,30 @@ final class Connection extends ChannelInboundHandlerAdapter implements TlsStream
     public void channelRead(ChannelHandlerContext context, Object message) throws SSLException {
         ByteBuf input = (ByteBuf) message;
         try {
-            stream.readRecords(input.nioBuffer());
+            boolean first = !inputStarted && input.isReadable();
+            inputStarted |= first;
+            if (first
+                    && !isDialed()
+                    && transport.hasStateTransport()
+                    && input.getByte(input.readerIndex()) == STATE_MARKER) {
+                handOver(input.skipBytes(1));
+            } else {
+                stream.readRecords(input.nioBuffer());
+            }
         } finally {
             // During a handshake it is the pacer's copy, and not the transport's unreleasable buffer.
             input.release();
         }
+    }
+
+    private void handOver(ByteBuf input) {
+        closed = true;
+        handedOver = true;
+        handshakeTimeout.cancel(/* mayInterruptIfRunning= */ false);
+        ReferenceCountUtil.release(engine);
+        transport.onHandshakeEnded(this);
+        channel.pipeline().remove(this);
+        transport.handOverChannel(channel, input);
     }
 
     /** Ends the event here, since the pipeline's tail ignores it. */
@@ -144,11 +173,15 @@ final class Connection extends ChannelInboundHandlerAdapter implements TlsStream
     }
 
     private void handleFrame(PeerLink sender, FrameCodec.ReceivedFrame received) {
-        if (sender.isInSite()
+        if (transport.isForStates() != received.frame().hasStateTransfer()) {
+            rejectPeer("state transfers have a connection of their own, got "
+                    + received.frame().getBodyCase());
+        } else if (sender.isInSite()
+                || transport.isForStates()
                 || received.frame().hasEnvelope()
                 || received.frame().hasNodeCall()
                 || received.frame().hasBlobTransfer()) {
-            transport.onFrameReceived(sender.getId(), received, arrivalClock.getArrivalNanos());
+            transport.onFrameReceived(sender, received, arrivalClock.getArrivalNanos());
         } else {
             rejectPeer("another site may send only envelopes and blobs, got "
                     + received.frame().getBodyCase());
@@ -185,7 +218,7 @@ final class Connection extends ChannelInboundHandlerAdapter implements TlsStream
         PeerLink peer = authorizePeer();
         if (peer != null) {
             authenticatedPeer = peer;
-            if (!peer.isInSite() && !peer.isForBlobs() && !transport.hasSharedClock()) {
+            if (!peer.isInSite() && !peer.isForBlobs() && !transport.isForStates() && !transport.hasSharedClock()) {
                 arrivalClock.enableTimestamps(channel);
             }
             transport.onHandshakeEnded(this);

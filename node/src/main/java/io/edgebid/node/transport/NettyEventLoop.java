@@ -185,6 +185,19 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
                 .option(ChannelOption.TCP_NODELAY, true);
     }
 
+    ChannelFuture registerChannel(Channel channel) {
+        return executor.register(channel);
+    }
+
+    /** Runs {@code task} now if this is the loop's thread, and otherwise as {@link #execute} does. */
+    void runOnLoop(Runnable task) {
+        if (executor.inEventLoop()) {
+            task.run();
+        } else {
+            execute(task);
+        }
+    }
+
     boolean isClosed() {
         return executor.isShuttingDown();
     }

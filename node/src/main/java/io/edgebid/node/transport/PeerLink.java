@@ -18,8 +18,8 @@ final class PeerLink {
     private static final int IN_SITE_QUEUE_BYTES = 8 << 20;
 
     private static final int CROSS_SITE_QUEUE_BYTES = 1 << 20;
-    /** More than the chunks that a node requests at once. */
-    private static final int BLOB_QUEUE_BYTES = 20 << 20;
+    /** More than the largest congestion window. */
+    private static final int BULK_QUEUE_BYTES = 20 << 20;
 
     private static final long MAX_QUEUE_AGE_NANOS = TimeUnit.SECONDS.toNanos(1);
     private static final long DUPLICATE_TIMEOUT_NANOS =
@@ -42,13 +42,13 @@ final class PeerLink {
     private int queuedBytes;
     private long queueStartNanos;
 
-    PeerLink(NodeId self, NodeId id, EventLoop loop, boolean forBlobs) {
+    PeerLink(NodeId self, NodeId id, EventLoop loop, boolean forBlobs, boolean bulk) {
         this.forBlobs = forBlobs;
         this.id = id;
 
         this.loop = loop;
         inSite = self.site().equals(id.site());
-        maxQueueBytes = forBlobs ? BLOB_QUEUE_BYTES : inSite ? IN_SITE_QUEUE_BYTES : CROSS_SITE_QUEUE_BYTES;
+        maxQueueBytes = bulk ? BULK_QUEUE_BYTES : inSite ? IN_SITE_QUEUE_BYTES : CROSS_SITE_QUEUE_BYTES;
         prefersDialed = NODE_ORDER.compare(self, id) < 0;
     }
 

@@ -1,7 +1,5 @@
 package io.edgebid.node.transport;
 
-import static java.util.stream.Collectors.toSet;
-
 import io.edgebid.core.model.Directory;
 import io.edgebid.core.model.FrameLimits;
 import io.edgebid.core.model.NodeId;
@@ -12,6 +10,7 @@ import io.edgebid.node.platform.Disk;
 import io.edgebid.node.platform.FrameReceiver;
 import io.edgebid.node.platform.Network;
 import io.edgebid.node.tls.PeerTls;
+import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInboundHandlerAdapter;
@@ -37,7 +36,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The real {@link Network}: one mutually authenticated TLS connection per pair of nodes, used in both directions. Blobs
- * get a second one when the first is sent, so that no other frame waits behind them.
+ * get a second one when the first is sent, so that no other frame waits behind them. The state store has a transport
+ * of its own, on its own thread, which shares this one's port.
  */
 public final class Transport implements Network {
     private static final int MAX_INCOMING_HANDSHAKE_COUNT = 1024;
@@ -53,12 +53,14 @@ public final class Transport implements Network {
     private final NettyEventLoop loop;
 
     private final LinkInterceptor interceptor;
-    private final SendCounters sendCounters = new SendCounters();
+    private final SendCounters sendCounters;
     private final Consumer<String> warningLog;
     private final DialScheduler dialScheduler;
     private final DialScheduler blobDialScheduler;
-    private final AddressCache addressCache;
-    private final PortChanges portChanges;
+    private final PeerAddresses addresses;
+    /** Set in the state store's transport, and only there. */
+    private final @Nullable ConnectionLimit connectionLimit;
+
     private final HandshakePacer handshakePacer = new HandshakePacer();
     private final TlsStream.Buffers buffers = new TlsStream.Buffers();
     private final Map<NodeId, PeerLink> peers = new HashMap<>();
@@ -69,6 +71,7 @@ public final class Transport implements Network {
     private PeerTls tls;
     private Directory directory = new Directory(List.of());
     private Collection<NodeId> keptNodes = List.of();
+    private @Nullable Transport stateTransport;
     private FrameReceiver receiver = (_, _, _) -> {};
 
     public Transport(
@@ -97,9 +100,52 @@ public final class Transport implements Network {
         this.warningLog = warningLog;
         dialScheduler = new DialScheduler(loop, this::dialPeer);
         blobDialScheduler = new DialScheduler(loop, this::dialPeer);
-        addressCache = new AddressCache(loop, resolver, warningLog);
-        portChanges = new PortChanges(
-                self, loop, address -> bindPort(address).config().setAutoRead(true), warningLog);
+        addresses = new PeerAddresses(
+                self,
+                entries,
+                loop,
+                resolver,
+                address -> bindPort(address).config().setAutoRead(true),
+                warningLog);
+        connectionLimit = null;
+        sendCounters = new SendCounters();
+    }
+
+    private Transport(
+            Transport nodeTransport,
+            NettyEventLoop loop,
+            LinkInterceptor interceptor,
+            Consumer<String> warningLog,
+            int maxPeerCount) {
+        this.self = nodeTransport.self;
+        this.entries = nodeTransport.entries;
+        this.loop = loop;
+        this.tls = nodeTransport.tls;
+        this.interceptor = interceptor;
+        this.warningLog = warningLog;
+        dialScheduler = new DialScheduler(loop, this::dialPeer);
+        blobDialScheduler = dialScheduler;
+        addresses = nodeTransport.addresses;
+        connectionLimit = new ConnectionLimit(loop, maxPeerCount);
+        sendCounters = nodeTransport.sendCounters;
+        directory = nodeTransport.directory;
+    }
+
+    /**
+     * Returns the network of this node's state store, which carries only {@code state_transfer}. Its handshakes and
+     * frames run on {@code stateLoop}, as do the other arguments. Called once, before any connection exists.
+     *
+     * @param maxPeerCount beyond this, the connection that was used least recently is closed
+     */
+    public Network createStateNetwork(
+            NettyEventLoop stateLoop,
+            LinkInterceptor stateInterceptor,
+            Consumer<String> stateWarningLog,
+            int maxPeerCount,
+            FrameReceiver stateReceiver) {
+        stateTransport = new Transport(this, stateLoop, stateInterceptor, stateWarningLog, maxPeerCount);
+        stateTransport.receiver = stateReceiver;
+        return stateTransport;
     }
 
     /**
@@ -108,17 +154,12 @@ public final class Transport implements Network {
      */
     public void acceptAppendedNodes(Directory newDirectory) {
         directory = newDirectory;
+        updateStateTransport(states -> states.acceptAppendedNodes(newDirectory));
     }
 
     /** Keeps the peers' last known addresses and ports on {@code disk}, across restarts. Called before any connection exists. */
     public void restoreAddresses(Disk disk) {
-        addressCache.restoreAddresses(disk);
-        portChanges.restorePorts(addressCache.getStoredPorts(), entries);
-        loop.execute(this::storePorts);
-    }
-
-    private void storePorts() {
-        addressCache.storePorts(portChanges.describePorts(entries));
+        addresses.restoreAddresses(disk);
     }
 
     /**
@@ -129,23 +170,25 @@ public final class Transport implements Network {
     public Channel bindListener(InetSocketAddress address, FrameReceiver frameReceiver) {
         receiver = frameReceiver;
         Channel listener = bindPort(address);
-        portChanges.setListenAddress((InetSocketAddress) listener.localAddress(), entries.get(self));
+        addresses.setListenAddress((InetSocketAddress) listener.localAddress());
         return listener;
     }
 
     private Channel bindPort(InetSocketAddress address) {
-        Channel listener = loop.bindListener(address, channel -> {
-            if (incomingHandshakes.size() == MAX_INCOMING_HANDSHAKE_COUNT) {
-                incomingHandshakes.getFirst().close();
-            }
-            Connection connection = new Connection(this, channel, tls, null);
-            incomingHandshakes.add(connection);
-            connection.startHandshake();
-            handshakePacer.paceHandshake(channel, connection::isAuthenticated);
-        });
+        Channel listener = loop.bindListener(address, this::acceptChannel);
         // One accept per pass of the event loop bounds the handshake work that a frame can wait behind.
         listener.config().setRecvByteBufAllocator(new ServerChannelRecvByteBufAllocator().maxMessagesPerRead(1));
         return listener;
+    }
+
+    private void acceptChannel(Channel channel) {
+        if (incomingHandshakes.size() == MAX_INCOMING_HANDSHAKE_COUNT) {
+            incomingHandshakes.getFirst().close();
+        }
+        Connection connection = new Connection(this, channel, tls, null);
+        incomingHandshakes.add(connection);
+        connection.startHandshake();
+        handshakePacer.paceHandshake(channel, connection::hasLeftHandshake);
     }
 
     @Override
@@ -180,9 +223,21 @@ public final class Transport implements Network {
 
     /** Uses a new directory and new credentials, and closes only the connections that they would not admit. */
     public void reconfigure(Map<NodeId, PeerEntry> newEntries, PeerTls newTls) {
-        portChanges.applyDirectory(entries, newEntries);
+        addresses.replaceEntries(newEntries);
+        replaceCredentials(newEntries, newTls);
+        keepConnected(keptNodes);
+        updateStateTransport(states -> states.replaceCredentials(newEntries, newTls));
+    }
+
+    private void updateStateTransport(Consumer<Transport> update) {
+        Transport states = stateTransport;
+        if (states != null) {
+            states.loop.execute(() -> update.accept(states));
+        }
+    }
+
+    private void replaceCredentials(Map<NodeId, PeerEntry> newEntries, PeerTls newTls) {
         entries = newEntries;
-        storePorts();
         tls = newTls;
         long delayNanos = 0;
         for (PeerLink peer : Stream.concat(peers.values().stream(), blobPeers.values().stream())
@@ -194,10 +249,6 @@ public final class Transport implements Network {
         }
         peers.keySet().removeIf(id -> !isAccepted(id));
         blobPeers.keySet().removeIf(id -> !isAccepted(id));
-        addressCache.retainHosts(entries.values().stream()
-                .map(entry -> entry.address().getHostString())
-                .collect(toSet()));
-        keepConnected(keptNodes);
     }
 
     public ConnectionStatus getConnectionStatus() {
@@ -212,7 +263,7 @@ public final class Transport implements Network {
         Map<NodeId, PeerLink> table = forBlobs ? blobPeers : peers;
         PeerLink peer = table.get(id);
         if (peer == null && !id.equals(self) && isAccepted(id)) {
-            peer = new PeerLink(self, id, loop, forBlobs);
+            peer = new PeerLink(self, id, loop, forBlobs, forBlobs || isForStates());
             table.put(id, peer);
         }
         return peer;
@@ -238,7 +289,23 @@ public final class Transport implements Network {
                 && directory.getSiteOrAbsent(id.site()).isAppendedIndex(id.index());
     }
 
-    void onFrameReceived(NodeId sender, FrameCodec.ReceivedFrame received, long socketNanos) {
+    boolean isForStates() {
+        return connectionLimit != null;
+    }
+
+    boolean hasStateTransport() {
+        return stateTransport != null;
+    }
+
+    /** Passes an accepted socket, and the {@code input} that it has had, to the state store's transport. */
+    void handOverChannel(Channel channel, ByteBuf input) {
+        Transport states = Objects.requireNonNull(stateTransport);
+        ChannelHandoff.moveChannel(channel, input, states.loop, states::acceptChannel);
+    }
+
+    void onFrameReceived(PeerLink peer, FrameCodec.ReceivedFrame received, long socketNanos) {
+        NodeId sender = peer.getId();
+        recordUse(peer);
         // When it would have arrived if the sender had written it at once.
         long arrivalNanos = socketNanos - Timing.subtractDrift(received.getQueueingNanos());
         loop.runTask(
@@ -267,17 +334,20 @@ public final class Transport implements Network {
 
     void onConnected(PeerLink peer, Connection connection) {
         peer.addConnection(connection);
-        PeerEntry entry = entries.get(peer.getId());
+        recordUse(peer);
         if (connection.isDialed()) {
             getDialScheduler(peer).onDialEnded(peer);
-        } else if (entry != null && connection.getChannel().remoteAddress() instanceof InetSocketAddress source) {
-            addressCache.recordSourceAddress(entry.address().getHostString(), source.getAddress());
+        } else if (connection.getChannel().remoteAddress() instanceof InetSocketAddress source) {
+            addresses.recordSourceAddress(peer.getId(), source.getAddress());
         }
     }
 
     void onDisconnected(PeerLink peer, Connection connection) {
         peer.removeConnection(connection);
         getDialScheduler(peer).onDisconnected(peer);
+        if (connectionLimit != null && !peer.isConnected()) {
+            connectionLimit.recordDisconnection(peer);
+        }
         // A connection for blobs says nothing about the other one.
         if (!peer.isConnected() && peer.equals(peers.get(peer.getId()))) {
             loop.runTask(() -> receiver.handleDisconnection(peer.getId()));
@@ -306,6 +376,7 @@ public final class Transport implements Network {
     private void queueFrame(PeerLink peer, Frame frame, long sentNanos) {
         boolean hadQueuedFrames = peer.hasQueuedFrames();
         peer.queueFrame(frame, sentNanos);
+        recordUse(peer);
         if (hadQueuedFrames) {
             return;
         }
@@ -317,6 +388,12 @@ public final class Transport implements Network {
             loop.execute(this::flushPeers);
         }
         unflushedPeers.add(peer);
+    }
+
+    private void recordUse(PeerLink peer) {
+        if (connectionLimit != null) {
+            connectionLimit.recordUse(peer);
+        }
     }
 
     private DialScheduler getDialScheduler(PeerLink peer) {
@@ -335,19 +412,11 @@ public final class Transport implements Network {
             return;
         }
 
-        PeerEntry entry = entries.get(peer.getId());
-        if (entry == null) {
-            onDialFailed(peer);
-            return;
-        }
-        addressCache.findAddress(entry.address().getHostString(), address -> {
-            if (address == null) {
+        addresses.findAddress(peer.getId(), loop, found -> {
+            if (found == null) {
                 onDialFailed(peer);
             } else {
-                connectSocket(
-                        peer,
-                        new InetSocketAddress(address, entry.address().getPort()),
-                        portChanges.findPreviousPort(peer.getId()));
+                connectSocket(peer, found.address(), found.fallbackPort());
             }
         });
     }
@@ -363,8 +432,7 @@ public final class Transport implements Network {
         var _ = connecting.addListener(_ -> loop.runTask(() -> {
             if (connecting.channel().isActive()) {
                 if (fallbackPort != null) {
-                    portChanges.removePreviousPort(peer.getId());
-                    storePorts();
+                    addresses.confirmPort(peer.getId());
                 }
                 getDialScheduler(peer).onHandshakeStarted(peer);
                 new Connection(this, connecting.channel(), tls, peer).startHandshake();

@@ -64,6 +64,11 @@ public final class FrameFilter {
         return valid;
     }
 
+    /** Returns whether {@link #filterFrame} would pass the whole frame. Callable from any thread. */
+    public boolean isValid(Frame frame) {
+        return FrameValidator.validateFrame(frame, self.site()).problem() == null;
+    }
+
     /** Such a peer would ignore fields that keep a task from running twice, or from losing its state. */
     private static boolean isFromUnsupportedRelease(Frame frame) {
         if (frame.hasWorkerReport()) {

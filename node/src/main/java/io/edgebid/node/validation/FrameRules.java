@@ -13,6 +13,7 @@ import io.edgebid.core.model.Cutovers;
 import io.edgebid.core.model.Device;
 import io.edgebid.core.model.Directory;
 import io.edgebid.core.model.FencingToken;
+import io.edgebid.core.model.FrameLimits;
 import io.edgebid.core.model.ModelVersions;
 import io.edgebid.core.model.Models;
 import io.edgebid.core.model.Site;
@@ -28,6 +29,7 @@ import io.edgebid.core.proto.MoveCause;
 import io.edgebid.core.proto.Outcome;
 import io.edgebid.core.proto.PlacementPhase;
 import io.edgebid.core.proto.RefusalReason;
+import io.edgebid.core.proto.StateRefusal;
 import io.edgebid.core.proto.StopReason;
 import io.edgebid.core.proto.TaskKind;
 import io.edgebid.core.proto.TaskState;
@@ -85,6 +87,8 @@ final class FrameRules {
             entry("Prepare.revision", ID),
             entry(".machine", MACHINE),
             entry(".machines", MACHINE),
+            entry("StateHolder.node", MACHINE),
+            entry("StateAudit.node", MACHINE),
             entry("priority", PRIORITY),
             entry(".slots", new Range(0, 1 << 20)),
             entry(".epoch", new Range(0, FencingToken.getEpoch(MAX_FENCING_TOKEN) - 1)),
@@ -96,6 +100,7 @@ final class FrameRules {
             entry(".max_preparation_nanos", new Range(0, Cutovers.MAX_PREPARATION, true)),
             entry(".restore_ms", new Range(0, 1_000L * ApiLimits.MAX_PREPARATION_S, true)),
             entry("extension_nanos", new Range(0, Timing.RETENTION)),
+            entry(".turn_timeout_nanos", new Range(0, Cutovers.MAX_PREPARATION, true)),
             entry(".age_nanos", new Range(0, Timing.RETENTION)),
             entry("BlobReference.size", new Range(0, Checkpoints.MAX_STATE_BYTES)),
             entry(".shed_task_count", new Range(0, ApiLimits.MAX_SHED_TASK_COUNT)),
@@ -147,6 +152,7 @@ final class FrameRules {
             entry(".after_id", new TextLimit(16 << 10, false)),
             entry("Checkpoint.state", new TextLimit(Checkpoints.MAX_INLINE_BYTES, false)),
             entry("BlobReference.sha256", new TextLimit(32, false)),
+            entry("StateChunks.data", new TextLimit(FrameLimits.MAX_LIST_BYTES, false)),
             entry("BlobChunk.data", new TextLimit(Chunks.CHUNK_BYTES, false)),
             entry("Frame.replication", new TextLimit(Integer.MAX_VALUE, false)));
 
@@ -192,6 +198,11 @@ final class FrameRules {
             entry("Checkpoint.versions", FRAME_BOUNDED),
             entry(".announcements", FRAME_BOUNDED),
             entry(".blobs", FRAME_BOUNDED),
+            entry(".chunk_indexes", FRAME_BOUNDED),
+            entry(".chunk_ages", FRAME_BOUNDED),
+            entry(".holders", 16),
+            entry("copies", FRAME_BOUNDED),
+            entry(".ancestors", Checkpoints.MAX_VERSION_COUNT),
             entry("_hold_ids", FRAME_BOUNDED),
             entry(".checkpoint_requests", FRAME_BOUNDED),
             entry(".drain_progress", FRAME_BOUNDED),
@@ -239,6 +250,7 @@ final class FrameRules {
     /** No known value can safely stand for an unknown one of these, so that is invalid. */
     static final List<EnumDescriptor> CLOSED_ENUMS = List.of(
             TaskKind.getDescriptor(),
+            StateRefusal.getDescriptor(),
             TaskState.getDescriptor(),
             Outcome.getDescriptor(),
             PlacementPhase.getDescriptor(),

@@ -15,6 +15,7 @@ import io.edgebid.node.executor.command.TaskLaunch;
 import io.edgebid.node.executor.command.TaskProcess;
 import io.edgebid.node.executor.control.ControlSelector;
 import io.edgebid.node.executor.control.ProcessOutput;
+import io.edgebid.node.executor.control.StagedStates;
 import io.edgebid.node.executor.control.TaskLogs;
 import io.edgebid.node.executor.driver.SandboxDriver;
 import io.edgebid.node.executor.fencing.Watchdog;
@@ -153,6 +154,7 @@ class KillDuringLaunchTest {
                 new ControlSelector(),
                 new TaskLogs(),
                 Cgroups.open(Path.of("/nonexistent")),
+                new StagedStates(),
                 loop,
                 1000);
     }

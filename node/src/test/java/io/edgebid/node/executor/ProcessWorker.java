@@ -73,7 +73,8 @@ final class ProcessWorker implements AutoCloseable {
                 modelStates.add(entry.state());
             }
         };
-        worker = new Worker(1, executor, new UnusedBlobStore(), (_, onSaved) -> onSaved.run(), listener, reports::add);
+        worker = new Worker(
+                1, executor, new UnusedBlobStore(), null, (_, onSaved) -> onSaved.run(), listener, reports::add);
         loop.execute(this::stepWorker);
         executor.startFetching(new NoPeers());
     }

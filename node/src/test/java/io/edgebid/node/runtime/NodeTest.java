@@ -45,6 +45,7 @@ class NodeTest {
                 new NodeSettings(new NodeId("harbor", 0), new Directory(List.of(site)), NegotiationPolicy.DEFAULT),
                 new Platform(
                         new ManualEventLoop(), network, new MemoryDisk(), new SplittableRandom(1), fatalErrors::add),
+                null,
                 new SimulatedExecutor(new ManualEventLoop()),
                 new NodeObserver() {});
         Frame notice = Frame.newBuilder()

@@ -79,6 +79,6 @@ class DialSchedulerTest {
     }
 
     private PeerLink createPeer(String site) {
-        return new PeerLink(new NodeId("local", 0), new NodeId(site, 1), loop, /* forBlobs= */ false);
+        return new PeerLink(new NodeId("local", 0), new NodeId(site, 1), loop, /* forBlobs= */ false, false);
     }
 }

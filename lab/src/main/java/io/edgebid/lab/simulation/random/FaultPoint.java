@@ -107,6 +107,7 @@ enum FaultPoint {
             case LEADER_NOTICE -> List.of(LEADER_NOTICE);
             case COMMITTEE -> List.of();
             case BLOB_TRANSFER -> List.of(frame.getBlobTransfer().hasChunk() ? BLOB_CHUNK : BLOB_REQUEST);
+            case STATE_TRANSFER -> List.of(frame.getStateTransfer().hasChunks() ? BLOB_CHUNK : BLOB_REQUEST);
             case BLOB_COMMAND -> List.of(frame.getBlobCommand().hasStore() ? BLOB_STORE : BLOB_DELETION);
             case BLOB_REPORT -> List.of(frame.getBlobReport().hasStoreResult() ? BLOB_STORE_RESULT : BLOB_DELETION);
         };
@@ -127,7 +128,7 @@ enum FaultPoint {
             case RELEASE, RELAYED_RELEASE -> RELEASE;
             case STATUS -> classifyStatus(message.getStatus());
             case RELAYED_STATUS -> OTHER_STATUS;
-            case PROBE, PROBE_REPLY, FAILURE_REPORT, DRAIN, CLAIMS, CLAIM_QUOTES, BODY_NOT_SET -> PROBE;
+            case PROBE, PROBE_REPLY, FAILURE_REPORT, DRAIN, CLAIMS, CLAIM_QUOTES, STATE_AUDIT, BODY_NOT_SET -> PROBE;
             case LEASE_REQUEST -> LEASE_REQUEST;
             case LEASE_GRANT -> LEASE_GRANT;
             case WITNESS_REQUEST -> message.getWitnessRequest().getRevoke() ? REVOCATION : WITNESS_REQUEST;

@@ -265,6 +265,7 @@ final class NetworkFaults implements SimulationListener {
                     WITNESS_REPLY,
                     CLAIMS,
                     CLAIM_QUOTES,
+                    STATE_AUDIT,
                     BODY_NOT_SET -> false;
         };
     }

@@ -48,7 +48,9 @@ final class PreparationCoverage {
         if (prepare.getRevision() != 0
                 && Boolean.TRUE.equals(preparedByAttempt.putIfAbsent(prepare.getAttempt(), false))) {
             onReached.accept(
-                    prepare.getCheckpoint().hasBlob() ? Situation.CATCH_UP_WITH_BLOB : Situation.CATCH_UP_ROUND);
+                    prepare.getCheckpoint().hasBlob() || prepare.getCheckpoint().hasStored()
+                            ? Situation.CATCH_UP_WITH_BLOB
+                            : Situation.CATCH_UP_ROUND);
         }
     }
 

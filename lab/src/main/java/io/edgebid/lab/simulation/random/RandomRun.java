@@ -63,6 +63,8 @@ public record RandomRun(
 
     /** One of this many seeds has {@link RandomHardware}. It is odd, since its tasks declare their own states. */
     private static final int HARDWARE_PERIOD = 8;
+    /** One seed in this many is of a city that is being upgraded, whose large states are blobs. */
+    private static final int UPGRADE_PERIOD = 4;
 
     /** In one of this many seeds, sites have a {@code disconnect_timeout_s}. */
     private static final int DISCONNECT_TIMEOUT_PERIOD = 9;
@@ -110,7 +112,10 @@ public record RandomRun(
         Scenario scenario =
                 hasHardware ? new RandomHardware(random.split()).extendScenario(plainScenario) : plainScenario;
         SimulationSettings settings = drawSettings(random);
-        SimulatedCity city = new SimulatedCity(scenario.city(), settings);
+        boolean upgrading = Math.floorMod(seed, UPGRADE_PERIOD) == 1;
+        // During an upgrade, one node of each site starts without a state store, and gets it with a restart.
+        SimulatedCity city = new SimulatedCity(scenario.city(), settings, node -> !upgrading || node.index() != 0);
+        city.listNodes().forEach(node -> node.setStateStoreEnabled(true));
         if (trace != null) {
             city.addListener(new MessageTrace(city.getEvents(), trace));
         }

@@ -3,6 +3,7 @@ package io.edgebid.node.executor.command;
 import io.edgebid.node.config.ProcessExecutorConfig.Model;
 import io.edgebid.node.executor.control.ControlSelector;
 import io.edgebid.node.executor.control.SecretReferences;
+import io.edgebid.node.executor.control.StagedStates;
 import io.edgebid.node.executor.control.TaskLogs;
 import io.edgebid.node.executor.driver.TaskDriver;
 import io.edgebid.node.executor.fencing.Watchdog;
@@ -24,6 +25,7 @@ public record ProcessContext(
         ControlSelector selector,
         TaskLogs logs,
         Cgroups cgroups,
+        StagedStates stagedStates,
         EventLoop loop,
         int stopTimeoutMs) {
     static Thread startThread(Runnable action) {

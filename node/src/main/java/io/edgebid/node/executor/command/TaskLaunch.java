@@ -41,6 +41,7 @@ public record TaskLaunch(Assignment assignment, Model model, Allocation allocati
     public TaskReports createReports(TaskHost host, TaskReports.Listener listener) {
         String template = requireNonNullElse(model.endpoint(), "{host}:{port}");
         return new TaskReports(
+                assignment,
                 allocation.slots(),
                 createPlaceholders().withHost(host.getName()).expandText(template),
                 listener);
@@ -59,7 +60,8 @@ public record TaskLaunch(Assignment assignment, Model model, Allocation allocati
                 listenAddress,
                 allocation.port(),
                 getState(),
-                getState().toStringUtf8(),
+                assignment.getCheckpoint().hasStored() ? null : getState().toStringUtf8(),
+                null,
                 null);
     }
 }

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.edgebid.api.json.Json;
+import io.edgebid.core.model.Checkpoints;
 import io.edgebid.core.worker.TaskExecutor;
 import io.edgebid.core.worker.TaskExecutor.Progress;
 import io.edgebid.node.config.ProcessExecutorConfig.Readiness;
@@ -12,6 +13,7 @@ import io.edgebid.node.executor.control.Instruction;
 import io.edgebid.node.executor.control.ProcessOutput;
 import io.edgebid.node.executor.control.ProcessOutput.Report;
 import io.edgebid.node.executor.control.SecretReferences;
+import io.edgebid.node.executor.control.StagedState;
 import io.edgebid.node.executor.control.TaskLogs;
 import io.edgebid.node.executor.control.TaskReports;
 import io.edgebid.node.executor.fencing.LeaseDeadline;
@@ -21,6 +23,7 @@ import io.edgebid.node.executor.resource.ProcessLimits;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -43,6 +46,9 @@ public final class TaskProcess implements TaskExecutor.Execution, CommandProcess
     private final LeaseDeadline deadline;
     /** Completes when the task reports that its last checkpoint was its final one. */
     private final CompletableFuture<Boolean> stopAcknowledgement = new CompletableFuture<>();
+
+    /** The initial state, if it is too large for the heap, until the first subscriber takes it. */
+    private final AtomicReference<@Nullable StagedState> stagedState = new AtomicReference<>();
 
     private volatile String parameters = "";
     private volatile boolean hasReported;
@@ -71,6 +77,9 @@ public final class TaskProcess implements TaskExecutor.Execution, CommandProcess
                 output);
         this.reports = launch.createReports(context.host(), this);
         this.deadline = new LeaseDeadline(context.watchdog());
+        if (launch.assignment().getCheckpoint().hasStored()) {
+            stagedState.set(context.stagedStates().takeState(launch.assignment().getHoldId()));
+        }
     }
 
     /** {@code releaseResources} runs on the event loop, once the process and its descendants are gone. */
@@ -84,6 +93,10 @@ public final class TaskProcess implements TaskExecutor.Execution, CommandProcess
                 .thenRun(() -> process.start(launch.assignment().getSpec().getPriority(), this, cause -> {
                     releaseResources.run();
                     log.close();
+                    StagedState unused = stagedState.getAndSet(null);
+                    if (unused != null) {
+                        unused.removeReader();
+                    }
                     result = reports.describeEnd(cause);
                     onChanged.accept(context.loop().nanoTime());
                 }));
@@ -99,6 +112,11 @@ public final class TaskProcess implements TaskExecutor.Execution, CommandProcess
     public Progress getProgress() {
         ProcessHealth health = process.getHealth();
         return result != null ? result : reports.describeProgress(health.hasBeenReady(), health.getNotReadyReason());
+    }
+
+    @Override
+    public TaskExecutor.@Nullable AnnouncedState takeAnnouncedState() {
+        return reports.takeAnnouncedState();
     }
 
     @Override
@@ -134,14 +152,39 @@ public final class TaskProcess implements TaskExecutor.Execution, CommandProcess
 
     @Override
     public void onSubscribed() {
+        StagedState staged = stagedState.getAndSet(null);
+        if (staged == null) {
+            sendStart(null);
+        } else {
+            // The calling thread serves every control socket.
+            ProcessContext.startThread(() -> {
+                sendStart(staged);
+                staged.removeReader();
+            });
+        }
+    }
+
+    private void sendStart(@Nullable StagedState staged) {
         ControlSocket socket = requireNonNull(process.getSocket());
+        Instruction start =
+                new Instruction("start", null, launch.createInput(parameters, /* withFencingToken= */ true));
         try {
-            socket.sendInstruction(
-                    new Instruction("start", null, launch.createInput(parameters, /* withFencingToken= */ true))
-                            .moveStateToFile(socket.getStateFiles()));
+            if (staged != null) {
+                socket.sendInstruction(start.copyStateToFile(socket.getStateFiles(), staged, /* changesOnly= */ false));
+            } else if (launch.assignment().getCheckpoint().hasStored()) {
+                // An earlier subscriber has had the state written.
+                socket.sendInstruction(start.referToFile());
+            } else {
+                socket.sendInstruction(start.moveStateToFile(socket.getStateFiles()));
+            }
         } catch (IOException e) {
             process.getHealth().getFailure().complete("cannot write its checkpoint_file: " + e.getMessage());
         }
+    }
+
+    @Override
+    public void onStateAnnounced() {
+        notifyWorker();
     }
 
     @Override
@@ -152,8 +195,11 @@ public final class TaskProcess implements TaskExecutor.Execution, CommandProcess
             case "completed" -> handleCompletion(report);
             case "checkpoint_file" -> {
                 ControlSocket socket = requireNonNull(process.getSocket());
-                reports.handleStateFile(socket.getStateFiles(), "");
-                socket.sendInstruction(new Instruction("saved", null, null));
+                reports.handleStateFile(
+                        socket.getStateFiles(),
+                        "",
+                        report.getText(),
+                        () -> socket.sendInstruction(new Instruction("saved", null, null)));
             }
             default -> reports.handleReport(report);
         }
@@ -207,6 +253,9 @@ public final class TaskProcess implements TaskExecutor.Execution, CommandProcess
 
     @Override
     public void onReady() {
+        if (stagedState.get() != null) {
+            reports.recordError("it started without its checkpoint: " + StagedState.SUBSCRIBER_REQUIRED);
+        }
         process.getHealth().recordEvent(Readiness.REPORT);
         // The endpoint may have changed after a probe made it ready.
         notifyWorker();
@@ -241,7 +290,8 @@ public final class TaskProcess implements TaskExecutor.Execution, CommandProcess
     /** A program that knows nothing of reports, such as ffmpeg, has none. */
     private boolean mayHaveState() {
         return hasReported
-                || (process.getHealth().hasBeenReady() && !launch.getState().isEmpty());
+                || (process.getHealth().hasBeenReady()
+                        && Checkpoints.hasState(launch.assignment().getCheckpoint()));
     }
 
     private void handleStopped() {

@@ -1,5 +1,6 @@
 package io.edgebid.node.executor.control;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.annotation.JsonIgnore;
@@ -19,6 +20,7 @@ public record Instruction(
      *
      * @param fencingToken null in a preparation
      * @param checkpoint {@code state} as text, unless it is in {@code checkpointFile}
+     * @param changedRanges if set, only these pairs of offset and length differ from the file of the previous instruction
      */
     public record TaskInput(
             String task,
@@ -32,13 +34,32 @@ public record Instruction(
             int port,
             @JsonIgnore ByteString state,
             @Nullable String checkpoint,
-            @Nullable String checkpointFile) {}
+            @Nullable String checkpointFile,
+            @Nullable List<List<Long>> changedRanges) {}
 
     /** Returns the form for the control socket. */
     public Instruction moveStateToFile(StateFiles files) throws IOException {
         if (input == null) {
             return this;
         }
+        return withFile(input, files.writeState(requireNonNullElse(id, ""), input.state()), null);
+    }
+
+    /** The same for a staged state, which blocks for as long as its copy takes. See {@link StateFiles#copyState}. */
+    public Instruction copyStateToFile(StateFiles files, StagedState state, boolean changesOnly) throws IOException {
+        String fileId = requireNonNullElse(id, "");
+        List<List<Long>> ranges = files.copyState(fileId, state, changesOnly).stream()
+                .map(range -> List.of(range.offset(), range.length()))
+                .toList();
+        return withFile(requireNonNull(input), StateFiles.getPath(fileId), changesOnly ? ranges : null);
+    }
+
+    /** The same for a state that is in the file already. */
+    public Instruction referToFile() {
+        return withFile(requireNonNull(input), StateFiles.getPath(requireNonNullElse(id, "")), null);
+    }
+
+    private Instruction withFile(TaskInput input, String path, @Nullable List<List<Long>> changedRanges) {
         return new Instruction(
                 op,
                 id,
@@ -54,6 +75,7 @@ public record Instruction(
                         input.port(),
                         input.state(),
                         null,
-                        files.writeState(requireNonNullElse(id, ""), input.state())));
+                        path,
+                        changedRanges));
     }
 }

@@ -4,17 +4,35 @@ import com.google.protobuf.ByteString;
 import io.edgebid.core.model.Checkpoints;
 import io.edgebid.core.model.Cutovers;
 import io.edgebid.core.model.Timing;
+import io.edgebid.core.proto.Assignment;
 import io.edgebid.core.proto.ExecutionPhase;
+import io.edgebid.core.state.ByteRange;
+import io.edgebid.core.state.StateStore;
+import io.edgebid.core.worker.TaskExecutor.AnnouncedState;
 import io.edgebid.core.worker.TaskExecutor.Progress;
 import io.edgebid.node.config.ProcessExecutorConfig;
 import io.edgebid.node.executor.control.ProcessOutput.Report;
+import io.edgebid.node.state.ChannelStateFile;
 import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /** What one execution has reported, as a process of its own or in a model server. */
 public final class TaskReports {
+    private static final Pattern RANGE = Pattern.compile("(\\d{1,10})\\+(\\d{1,10})");
+
     private final List<Integer> slots;
     private final Listener listener;
+    private final boolean hasStateStore;
+    private final AtomicReference<@Nullable AnnouncedState> announcedState = new AtomicReference<>();
+    /** Otherwise the task's changed ranges refer to a state that the store may not have. */
+    private volatile boolean storeHasPreviousState;
+
     private volatile ByteString state = ByteString.EMPTY;
     private volatile String checkpointError = "";
     private volatile String endpoint;
@@ -35,9 +53,13 @@ public final class TaskReports {
         default void onReady() {}
 
         default void onCompleted() {}
+
+        default void onStateAnnounced() {}
     }
 
-    public TaskReports(List<Integer> slots, String endpoint, Listener listener) {
+    public TaskReports(Assignment assignment, List<Integer> slots, String endpoint, Listener listener) {
+        this.hasStateStore = assignment.getStateStore();
+        this.storeHasPreviousState = assignment.getCheckpoint().hasStored();
         this.slots = slots;
         this.endpoint = endpoint;
         this.listener = listener;
@@ -57,13 +79,28 @@ public final class TaskReports {
         }
     }
 
-    /** Takes the content of the task's file as its state. {@code id} is as for {@link StateFiles}. */
-    public void handleStateFile(StateFiles files, String id) {
+    /**
+     * Takes the content of the task's file as its state. One that fits the heap is read at once, and a larger one by the state
+     * store. {@code id} is as for {@link StateFiles}. {@code onSaved} runs once the file may change again.
+     */
+    public void handleStateFile(StateFiles files, String id, String rangesText, Runnable onSaved) {
         try {
-            acceptState(files.readState(id));
+            FileChannel file = files.openState(id);
+            if (hasStateStore && file.size() > Checkpoints.MAX_STATE_BYTES) {
+                announceFile(file, rangesText, onSaved);
+                return;
+            }
+            try (file) {
+                acceptState(StateFiles.readState(file));
+            }
         } catch (IOException e) {
             dropCheckpoint("cannot read its checkpoint_file: " + e.getMessage());
         }
+        onSaved.run();
+    }
+
+    public @Nullable AnnouncedState takeAnnouncedState() {
+        return announcedState.getAndSet(null);
     }
 
     public int getRestoreMs() {
@@ -149,19 +186,72 @@ public final class TaskReports {
         }
     }
 
+    private void announceFile(FileChannel file, String rangesText, Runnable onSaved) {
+        List<ByteRange> ranges = parseRanges(rangesText);
+        // A task that does not wait for saved has overwritten that state.
+        boolean replaced = discardAnnouncedState();
+        state = ByteString.EMPTY;
+        checkpointError = "";
+        announcedState.set(new AnnouncedState(
+                new ChannelStateFile(file), storeHasPreviousState && !replaced ? ranges : null, () -> {
+                    closeFile(file);
+                    onSaved.run();
+                }));
+        storeHasPreviousState = true;
+        listener.onStateAnnounced();
+    }
+
+    /** Returns null if there are none, or if they are invalid. The store then compares every byte. */
+    private @Nullable List<ByteRange> parseRanges(String text) {
+        if (text.isBlank()) {
+            return null;
+        }
+        List<ByteRange> ranges = new ArrayList<>();
+        for (String word : text.strip().split(" +", -1)) {
+            Matcher range = RANGE.matcher(word);
+            if (!range.matches()
+                    || Long.parseLong(range.group(1)) + Long.parseLong(range.group(2)) > StateStore.MAX_STATE_BYTES) {
+                listener.logLine(
+                        "ranges ignored: each must be OFFSET+LENGTH, within " + StateStore.MAX_STATE_BYTES + " bytes");
+                return null;
+            }
+            ranges.add(new ByteRange(Long.parseLong(range.group(1)), Long.parseLong(range.group(2))));
+        }
+        return ranges;
+    }
+
+    private boolean discardAnnouncedState() {
+        AnnouncedState discarded = takeAnnouncedState();
+        if (discarded != null) {
+            discarded.onSaved().run();
+        }
+        return discarded != null;
+    }
+
+    private void closeFile(FileChannel file) {
+        try {
+            file.close();
+        } catch (IOException e) {
+            listener.logLine("cannot close its checkpoint_file: " + e.getMessage());
+        }
+    }
+
     private void acceptState(ByteString checkpoint) {
+        storeHasPreviousState = false;
         if (checkpoint.size() > Checkpoints.MAX_STATE_BYTES) {
             checkpointError = Checkpoints.TOO_LARGE_ERROR;
             listener.logLine(checkpointError);
         } else if (checkpoint.isEmpty()) {
             dropCheckpoint("it must have 1 to " + Checkpoints.MAX_STATE_BYTES + " bytes");
         } else {
+            var _ = discardAnnouncedState();
             state = checkpoint;
             checkpointError = "";
         }
     }
 
     private void dropCheckpoint(String cause) {
+        storeHasPreviousState = false;
         checkpointError = "the latest checkpoint was dropped: " + cause;
         listener.logLine(checkpointError);
     }

@@ -17,6 +17,7 @@ import io.edgebid.node.executor.control.Instruction;
 import io.edgebid.node.executor.control.ProcessOutput;
 import io.edgebid.node.executor.control.ProcessOutput.Report;
 import io.edgebid.node.executor.control.SecretReferences;
+import io.edgebid.node.executor.control.StagedState;
 import io.edgebid.node.executor.health.ProcessHealth;
 import io.edgebid.node.executor.resource.LaunchQueue;
 import io.edgebid.node.executor.resource.ProcessLimits;
@@ -229,7 +230,10 @@ final class ModelServer implements CommandProcess.Listener {
             if (instruction.op().equals("start") && context.watchdog().armTimer() != creatorPid) {
                 return;
             }
-            if (getSocket().hasSubscriber()) {
+            ServerTask.StateCopy copy = task.takeStateCopy();
+            if (copy != null) {
+                sendStagedState(task, instruction, copy);
+            } else if (getSocket().hasSubscriber()) {
                 sendOnSocket(task, instruction);
             } else {
                 input.write(Json.toBytes(instruction));
@@ -248,6 +252,22 @@ final class ModelServer implements CommandProcess.Listener {
         } catch (IOException e) {
             getHealth().getFailure().complete("cannot raise its limits: " + e.getMessage());
             throw e;
+        }
+    }
+
+    private void sendStagedState(ServerTask task, Instruction instruction, ServerTask.StateCopy copy) {
+        try {
+            if (getSocket().hasSubscriber()) {
+                getSocket()
+                        .sendInstruction(instruction.copyStateToFile(
+                                getSocket().getStateFiles(), copy.state(), copy.changesOnly()));
+            } else {
+                task.fail(StagedState.SUBSCRIBER_REQUIRED);
+            }
+        } catch (IOException e) {
+            task.fail("cannot write its checkpoint_file: " + e.getMessage());
+        } finally {
+            copy.state().removeReader();
         }
     }
 

@@ -8,6 +8,7 @@ import com.google.protobuf.ByteString;
 import io.edgebid.api.ProcessText;
 import io.edgebid.core.proto.Assignment;
 import io.edgebid.core.proto.Checkpoint;
+import io.edgebid.core.proto.StoredState;
 import io.edgebid.core.worker.PreparedExecution;
 import io.edgebid.core.worker.TaskExecutor;
 import io.edgebid.core.worker.TaskExecutor.Progress;
@@ -19,6 +20,7 @@ import io.edgebid.node.executor.control.Instruction;
 import io.edgebid.node.executor.control.ProcessOutput;
 import io.edgebid.node.executor.control.ProcessOutput.Report;
 import io.edgebid.node.executor.control.SecretReferences;
+import io.edgebid.node.executor.control.StagedState;
 import io.edgebid.node.executor.control.TaskLogs;
 import io.edgebid.node.executor.control.TaskReports;
 import io.edgebid.node.executor.fencing.LeaseDeadline;
@@ -46,6 +48,9 @@ public final class ServerTask implements PreparedExecution, TaskExecutor.Executi
         START,
         STOP
     }
+
+    /** A staged state for an instruction. See {@link StateFiles#copyState}. */
+    record StateCopy(StagedState state, boolean changesOnly) {}
 
     private final ProcessContext context;
     private final String id;
@@ -84,6 +89,13 @@ public final class ServerTask implements PreparedExecution, TaskExecutor.Executi
     private String failure = "";
     private boolean notificationQueued;
     private long checkpointRequestNanos;
+
+    /** The state for the next instruction, if it is too large for the heap. */
+    private @Nullable StagedState stagedState;
+    /** That of which the task's file has a copy. */
+    private @Nullable StagedState copiedState;
+    /** For the instruction that the writer has just taken. */
+    private @Nullable StateCopy stateCopy;
 
     private @Nullable Progress result;
     /** With its secrets. Accessed only by the writer. */
@@ -143,10 +155,59 @@ public final class ServerTask implements PreparedExecution, TaskExecutor.Executi
 
     @Override
     public synchronized void update(ByteString state, long nowNanos) {
+        prepareCheckpoint(Checkpoint.newBuilder().setState(state));
+    }
+
+    @Override
+    public synchronized void updateFromFile(long nowNanos) {
+        prepareCheckpoint(Checkpoint.newBuilder().setStored(StoredState.getDefaultInstance()));
+    }
+
+    /** Takes the hold's staged state if the assignment's checkpoint is {@code stored}. */
+    private void setAssignment(Assignment assignment) {
+        launch = launch.withAssignment(assignment);
+        releaseStagedState();
+        if (assignment.getCheckpoint().hasStored()) {
+            stagedState = context.stagedStates().takeState(assignment.getHoldId());
+        }
+    }
+
+    private void releaseStagedState() {
+        if (stagedState != null) {
+            stagedState.removeReader();
+            stagedState = null;
+        }
+    }
+
+    private void beginStateCopy() {
+        stateCopy = stagedState == null
+                ? null
+                : new StateCopy(stagedState, stagedState.equals(copiedState) && !prepareUnanswered);
+        copiedState = stagedState;
+        stagedState = null;
+    }
+
+    /** Returns the state of the instruction that was just taken, if it is staged. The caller must release it. */
+    synchronized @Nullable StateCopy takeStateCopy() {
+        StateCopy taken = stateCopy;
+        stateCopy = null;
+        return taken;
+    }
+
+    @Override
+    public synchronized TaskExecutor.@Nullable AnnouncedState takeAnnouncedState() {
+        return reports.takeAnnouncedState();
+    }
+
+    @Override
+    public synchronized void onStateAnnounced() {
+        notifyWorker();
+    }
+
+    private void prepareCheckpoint(Checkpoint.Builder checkpoint) {
         if (requested.compareTo(Stage.PREPARE) <= 0) {
-            launch = launch.withAssignment(launch.assignment().toBuilder()
-                    .setCheckpoint(Checkpoint.newBuilder().setState(state))
-                    .build());
+            setAssignment(
+                    launch.assignment().toBuilder().setCheckpoint(checkpoint).build());
             if (isPrepared()) {
                 startWait();
             }
@@ -171,7 +232,7 @@ public final class ServerTask implements PreparedExecution, TaskExecutor.Executi
             Assignment assignment, long nowNanos, long expiryNanos, LongConsumer newOnChanged) {
         onChanged = newOnChanged;
         if (requested != Stage.STOP) {
-            launch = launch.withAssignment(assignment);
+            setAssignment(assignment);
             // The endpoint may have the fencing token.
             reports = launch.createReports(context.host(), this);
             if (log != null) {
@@ -436,6 +497,7 @@ public final class ServerTask implements PreparedExecution, TaskExecutor.Executi
         if (requested == Stage.START && !startSent) {
             startSent = true;
             startNanos = context.loop().nanoTime();
+            beginStateCopy();
             return new Instruction("start", id, launch.createInput(resolvedParameters, /* withFencingToken= */ true));
         }
         if (checkpointDue) {
@@ -444,6 +506,7 @@ public final class ServerTask implements PreparedExecution, TaskExecutor.Executi
         }
         if (requested == Stage.PREPARE && prepareDue && !prepareUnanswered) {
             prepareDue = false;
+            beginStateCopy();
             prepareUnanswered = true;
             startNanos = context.loop().nanoTime();
             return new Instruction(
@@ -484,8 +547,11 @@ public final class ServerTask implements PreparedExecution, TaskExecutor.Executi
         if (report.name().equals("checkpoint_file")) {
             checkpoint = true;
             ControlSocket socket = requireNonNull(server).getSocket();
-            reports.handleStateFile(socket.getStateFiles(), id);
-            socket.sendInstruction(new Instruction("saved", id, null));
+            reports.handleStateFile(
+                    socket.getStateFiles(),
+                    id,
+                    report.getText(),
+                    () -> socket.sendInstruction(new Instruction("saved", id, null)));
         } else if (!checkpoint || !report.value().isEmpty()) {
             reports.handleReport(report);
         }
@@ -517,6 +583,7 @@ public final class ServerTask implements PreparedExecution, TaskExecutor.Executi
     private void markStopped() {
         stopped = true;
         deadline.remove();
+        releaseStagedState();
         context.monitor().removePort(port);
         if (log != null) {
             log.close();

@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
 
 import com.google.protobuf.ByteString;
 import io.edgebid.core.model.Checkpoints;
+import io.edgebid.core.proto.Assignment;
 import io.edgebid.core.proto.ExecutionPhase;
 import io.edgebid.core.worker.TaskExecutor.Progress;
 import java.io.PipedInputStream;
@@ -25,7 +26,8 @@ import org.junit.jupiter.api.Test;
 class ProcessOutputTest {
     private final List<String> log = new ArrayList<>();
     private final ProcessOutput output = new ProcessOutput(new SecretReferences(null), log::add);
-    private final TaskReports reports = new TaskReports(List.of(), "host:7500", output::logLine);
+    private final TaskReports reports =
+            new TaskReports(Assignment.getDefaultInstance(), List.of(), "host:7500", output::logLine);
 
     @Test
     void keepsTheLastCheckpointThatIsWholeAndWithinTheLimit() {

@@ -1,0 +1,210 @@
+package io.edgebid.node.state;
+
+import io.edgebid.core.state.StateResult;
+import io.edgebid.node.platform.Disk;
+import io.edgebid.node.platform.EventLoop;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.BitSet;
+
+/**
+ * The file {@code states}: an array of slots that each have one chunk. A slot is written only while no manifest names
+ * it, so a crash tears no stored state, and a released slot is free without any compaction.
+ */
+final class ChunkFile {
+    static final String NAME = "states";
+    static final int NO_SLOT = -1;
+
+    /** A sync of the log on the same disk may wait for all unsynced bytes. */
+    private static final int MAX_UNSYNCED_SLOT_COUNT = 2048;
+
+    private final Disk disk;
+    private final Disk.File file;
+    private final EventLoop loop;
+    private final ChunkFormat format;
+    private final int maxSlotCount;
+    private final BitSet usedSlots = new BitSet();
+    private final BitSet corruptSlots = new BitSet();
+    private char[] referenceCounts = new char[0];
+    private int usedCount;
+    /** No slot below this is free. */
+    private int searchSlot;
+
+    private int fileSlotCount;
+    private int unsyncedCount;
+    private boolean syncing;
+
+    ChunkFile(Disk disk, EventLoop loop, ChunkFormat format, long limitBytes) throws IOException {
+        this.disk = disk;
+        this.file = disk.openFile(NAME);
+        this.loop = loop;
+        this.format = format;
+        this.maxSlotCount = Math.toIntExact(limitBytes / ChunkFormat.NOMINAL_CHUNK_BYTES);
+    }
+
+    ChunkFormat getFormat() {
+        return format;
+    }
+
+    long getUsedBytes() {
+        return (long) usedCount * ChunkFormat.NOMINAL_CHUNK_BYTES;
+    }
+
+    void checkRoom(long bytes) throws StateException {
+        if (bytes > 0 && usedCount + Math.ceilDiv(bytes, ChunkFormat.NOMINAL_CHUNK_BYTES) > maxSlotCount) {
+            throw new StateException(
+                    StateResult.Reason.STORE_FULL,
+                    "the state store in %s is at its limit of %d bytes"
+                            .formatted(disk, (long) maxSlotCount * ChunkFormat.NOMINAL_CHUNK_BYTES));
+        }
+    }
+
+    /** Writes the batch to the lowest free slots, and returns them with one reference each. */
+    int[] writeChunks(ChunkBatch batch) throws StateException {
+        checkRoom((long) batch.count * ChunkFormat.NOMINAL_CHUNK_BYTES);
+        int[] slots = new int[batch.count];
+        for (int position = 0; position < slots.length; position++) {
+            searchSlot = usedSlots.nextClearBit(searchSlot);
+            slots[position] = searchSlot;
+            retainSlot(searchSlot);
+        }
+        try {
+            for (int position = 0, length; position < slots.length; position += length) {
+                length = ChunkBatch.measureRun(slots, position, slots.length);
+                file.write(format.getOffset(slots[position]), wrapRun(batch, position, length));
+            }
+        } catch (IOException e) {
+            releaseSlots(slots);
+            throw new StateException(
+                    StateResult.Reason.STORE_FULL,
+                    "cannot write the file '%s' in %s: %s".formatted(NAME, disk, e.getMessage()));
+        }
+        unsyncedCount += slots.length;
+        syncIfDue();
+        return slots;
+    }
+
+    /** Reads each chunk of the batch from its element of {@code slotsByIndex}, and compares it with its checksum. */
+    void readChunks(int[] slotsByIndex, ChunkBatch batch) throws StateException {
+        int[] slots = new int[batch.count];
+        Arrays.setAll(slots, position -> slotsByIndex[batch.indexes[position]]);
+        for (int position = 0, length; position < slots.length; position += length) {
+            length = ChunkBatch.measureRun(slots, position, slots.length);
+            ByteBuffer run = wrapRun(batch, position, length);
+            try {
+                file.read(format.getOffset(slots[position]), run);
+            } catch (IOException e) {
+                throw markCorrupt(slots[position], "cannot be read: " + e.getMessage());
+            }
+            if (run.hasRemaining()) {
+                throw markCorrupt(slots[position + length - 1], "is beyond its end");
+            }
+        }
+        for (int position = 0; position < slots.length; position++) {
+            if (batch.computeChecksum(position) != batch.checksums[position]) {
+                throw markCorrupt(slots[position], "does not match its checksum");
+            }
+        }
+    }
+
+    boolean containsCorruptSlot(int[] slots) {
+        return !corruptSlots.isEmpty()
+                && Arrays.stream(slots).anyMatch(slot -> slot != NO_SLOT && corruptSlots.get(slot));
+    }
+
+    void retainSlots(int[] slots) {
+        for (int slot : slots) {
+            retainSlot(slot);
+        }
+    }
+
+    void retainSlot(int slot) {
+        if (slot == NO_SLOT) {
+            return;
+        }
+        if (slot >= referenceCounts.length) {
+            referenceCounts = Arrays.copyOf(referenceCounts, slot + slot / 2 + 1);
+        }
+        if (referenceCounts[slot]++ == 0) {
+            usedSlots.set(slot);
+            usedCount++;
+            fileSlotCount = Math.max(fileSlotCount, slot + 1);
+        }
+    }
+
+    void releaseSlots(int[] slots) {
+        for (int slot : slots) {
+            releaseSlot(slot);
+        }
+    }
+
+    void releaseSlot(int slot) {
+        if (slot != NO_SLOT && --referenceCounts[slot] == 0) {
+            usedSlots.clear(slot);
+            corruptSlots.clear(slot);
+            usedCount--;
+            searchSlot = Math.min(searchSlot, slot);
+        }
+    }
+
+    /** Returns the free end of the file to the file system, if that is most of it. A state in use soon needs a smaller one again. */
+    void shrinkIfMostlyFree() {
+        if (usedSlots.length() <= fileSlotCount / 4 && usedSlots.length() < fileSlotCount) {
+            truncateFreeEnd();
+        }
+    }
+
+    void truncateFreeEnd() {
+        fileSlotCount = usedSlots.length();
+        try {
+            file.truncate(format.getOffset(fileSlotCount));
+        } catch (IOException e) {
+            throw new UncheckedIOException("cannot truncate the file '" + NAME + "' in " + disk, e);
+        }
+    }
+
+    /** Blocks, on any thread. A failure is fatal, since the kernel may have dropped what it could not write. */
+    void sync() {
+        try {
+            file.sync();
+        } catch (IOException e) {
+            throw new UncheckedIOException("cannot sync the file '" + NAME + "' in " + disk, e);
+        }
+    }
+
+    /** The caller is about to sync. */
+    void resetUnsyncedCount() {
+        unsyncedCount = 0;
+    }
+
+    private void syncIfDue() {
+        if (syncing || unsyncedCount < MAX_UNSYNCED_SLOT_COUNT) {
+            return;
+        }
+        syncing = true;
+        unsyncedCount = 0;
+        loop.executeInBackground(
+                () -> {
+                    sync();
+                    return this;
+                },
+                _ -> {
+                    syncing = false;
+                    syncIfDue();
+                });
+    }
+
+    private static ByteBuffer wrapRun(ChunkBatch batch, int position, int length) {
+        return ByteBuffer.wrap(batch.data, batch.getDataOffset(position), batch.getDataOffset(length));
+    }
+
+    private StateException markCorrupt(int slot, String problem) {
+        corruptSlots.set(slot);
+        return new StateException(
+                StateResult.Reason.CORRUPT,
+                "the chunk at offset %d of the file '%s' in %s %s"
+                        .formatted(format.getOffset(slot), NAME, disk, problem));
+    }
+}

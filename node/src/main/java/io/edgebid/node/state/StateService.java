@@ -1,0 +1,332 @@
+package io.edgebid.node.state;
+
+import io.edgebid.core.model.FrameSender;
+import io.edgebid.core.model.NodeId;
+import io.edgebid.core.model.StateReferences;
+import io.edgebid.core.model.Timing;
+import io.edgebid.core.proto.StateKey;
+import io.edgebid.core.proto.StateOffer;
+import io.edgebid.core.proto.StatePosition;
+import io.edgebid.core.proto.StateReference;
+import io.edgebid.core.proto.StateTransfer;
+import io.edgebid.core.proto.StoredState;
+import io.edgebid.core.state.FetchRequest;
+import io.edgebid.core.state.SaveRequest;
+import io.edgebid.core.state.StateFile;
+import io.edgebid.core.state.StatePlan;
+import io.edgebid.core.state.StateResult;
+import io.edgebid.core.state.StateStatus;
+import io.edgebid.core.state.StateStore;
+import io.edgebid.node.platform.Disk;
+import io.edgebid.node.platform.EventLoop;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.Executor;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The {@link StateStore} of a node. It runs on an event loop of its own, where it reads and writes the disk, so no state
+ * delays the node's loop. Without a task it sends nothing and has no timer.
+ */
+public final class StateService implements StateStore {
+    /**
+     * What distinguishes one node's store.
+     *
+     * @param limitBytes the most that the chunks may take on the disk. A state that is being replaced counts until its
+     *     successor is durable, and no upload or load uses it
+     */
+    public record Settings(NodeId self, ChunkFormat format, long limitBytes) {}
+
+    /** {@code unpin} must run on the store's loop. */
+    public record PinnedStates(long missingCount, Runnable unpin) {}
+
+    public static final String CHUNK_FILE_NAME = ChunkFile.NAME;
+    public static final String INDEX_NAME = StateIndex.NAME;
+    public static final String BACKUP_INDEX_NAME = "states.backup-index";
+
+    /** No fetch of the worker has it. */
+    private static final long BACKUP_FETCH_ID = -1;
+
+    private final Settings settings;
+    private final EventLoop loop;
+    private final Executor nodeLoop;
+    private final Disk disk;
+    private final FrameSender network;
+    private final ChunkBatch batch;
+    private final UploadScheduler inSiteScheduler;
+    private final UploadScheduler crossSiteScheduler;
+    private final Map<StateKey, TaskStates> tasks = new LinkedHashMap<>();
+    private final Set<StateKey> changedKeys = new LinkedHashSet<>();
+    private final Map<StateKey, StateStatus> reportedStatuses = new HashMap<>();
+    private BiConsumer<StateKey, StateStatus> listener = (_, _) -> {};
+    private @Nullable StoreContext context;
+    private @Nullable Scrubber scrubber;
+    private boolean tickScheduled;
+    /** Used on the node's loop. */
+    private long fetchCount;
+
+    /** {@code loop} is the store's, and {@code nodeLoop} runs the callbacks. */
+    public StateService(Settings settings, EventLoop loop, Executor nodeLoop, Disk disk, FrameSender network) {
+        this.settings = settings;
+        this.loop = loop;
+        this.nodeLoop = nodeLoop;
+        this.disk = disk;
+        this.network = network;
+        this.batch = new ChunkBatch(settings.format());
+        this.inSiteScheduler = new UploadScheduler(loop, network, batch);
+        this.crossSiteScheduler = new UploadScheduler(loop, network, batch);
+    }
+
+    @Override
+    public void start(BiConsumer<StateKey, StateStatus> statusListener) {
+        loop.execute(() -> {
+            listener = statusListener;
+            context = openFiles();
+            scrubber = new Scrubber(context, (key, error) -> getTask(key).handleCorruption(error));
+            for (StateKey key : context.states().listKeys()) {
+                var _ = getTask(key);
+                markChanged(key);
+            }
+        });
+    }
+
+    @Override
+    public void saveState(StateKey key, SaveRequest request, Consumer<StateResult> onSaved) {
+        loop.execute(() -> getTask(key).getCopies().addSave(request, toNodeLoop(onSaved)));
+    }
+
+    @Override
+    public void loadState(
+            StateKey key,
+            StateReference minimum,
+            StateFile file,
+            @Nullable StateReference base,
+            Consumer<StateResult> onLoaded) {
+        loop.execute(() -> getTask(key).getCopies().addLoad(minimum, file, base, toNodeLoop(onLoaded)));
+    }
+
+    @Override
+    public void setPlan(StateKey key, StatePlan plan) {
+        if (plan.groups().stream().anyMatch(group -> group.candidates().contains(settings.self()))) {
+            throw new IllegalArgumentException(
+                    "the plan of node " + settings.self() + " must not name it, got " + plan);
+        }
+        loop.execute(() -> getTask(key).getTargets().setPlan(plan));
+    }
+
+    @Override
+    public Runnable fetchState(StateKey key, FetchRequest request, Consumer<StateResult> onFetched) {
+        long id = ++fetchCount;
+        loop.execute(() -> getTask(key).startFetch(id, request, toNodeLoop(onFetched)));
+        return () -> loop.execute(() -> getTask(key).stopFetch(id));
+    }
+
+    @Override
+    public void startCutover(StateKey key, MovingTask task) {
+        MovingTask forwarder = new MovingTask() {
+            @Override
+            public void requestSave() {
+                nodeLoop.execute(task::requestSave);
+            }
+
+            @Override
+            public void requestStop() {
+                nodeLoop.execute(task::requestStop);
+            }
+        };
+        loop.execute(() -> getTask(key).getTargets().startCutover(forwarder));
+    }
+
+    @Override
+    public void removeState(StateKey key) {
+        loop.execute(() -> {
+            TaskStates task = tasks.remove(key);
+            reportedStatuses.remove(key);
+            if (task != null) {
+                task.remove();
+            }
+        });
+    }
+
+    /**
+     * Fetches {@code states} for a backup, and then pins all of this node's. The file {@code states} and the new file {@link
+     * #BACKUP_INDEX_NAME} are then a store of their own, whenever they are copied. {@code onPinned} runs on the store's loop.
+     */
+    public void collectStates(List<StoredState> states, Consumer<PinnedStates> onPinned) {
+        loop.execute(() -> {
+            List<StoredState> fetched = states.stream()
+                    .filter(state -> !getTask(state.getKey()).isFetching())
+                    .toList();
+            int[] openCount = {fetched.size() + 1};
+            Runnable onFetched = () -> {
+                if (--openCount[0] == 0) {
+                    loop.execute(() -> pinStates(states, onPinned));
+                }
+            };
+            for (StoredState state : fetched) {
+                FetchRequest request = new FetchRequest(
+                        state.getState(), StateReferences.decodeHolders(state), List.of(), /* urgent= */ false);
+                getTask(state.getKey()).startFetch(BACKUP_FETCH_ID, request, _ -> onFetched.run());
+            }
+            onFetched.run();
+        });
+    }
+
+    private void pinStates(List<StoredState> expected, Consumer<PinnedStates> onPinned) {
+        long missingCount = expected.stream()
+                .filter(state -> StateReferences.isLoss(
+                        state.getState(), getTask(state.getKey()).findNewestState()))
+                .count();
+        Objects.requireNonNull(context)
+                .states()
+                .pinStates(BACKUP_INDEX_NAME, unpin -> onPinned.accept(new PinnedStates(missingCount, unpin)));
+        expected.forEach(state -> getTask(state.getKey()).stopFetch(BACKUP_FETCH_ID));
+    }
+
+    /** Limits what this node sends to other sites. Without it, only the link's queue does. */
+    public void setRateLimit(double rateMbps) {
+        loop.execute(() -> crossSiteScheduler.setRateLimit(rateMbps));
+    }
+
+    /** Returns the size of the chunks in use. Called on the store's loop. */
+    public long getUsedBytes() {
+        return context == null ? 0 : context.chunks().getUsedBytes();
+    }
+
+    /** Handles a frame from {@code sender}, whose identity the network has authenticated. Called on the store's loop. */
+    public void handleTransfer(NodeId sender, StateTransfer transfer) {
+        StoreContext opened = context;
+        if (opened == null) {
+            return;
+        }
+        TaskStates task = tasks.get(transfer.getKey());
+        switch (transfer.getBodyCase()) {
+            case QUERY, CHUNKS -> {
+                TaskStates receiver = getTask(transfer.getKey());
+                receiver.recordSource(sender);
+                StatePosition.Builder position = transfer.hasChunks()
+                        ? receiver.handleChunks(sender, transfer.getChunks())
+                        : receiver.handleQuery(transfer.getQuery());
+                opened.sendTransfer(sender, transfer.toBuilder().setPosition(position));
+            }
+            case POSITION -> {
+                Upload answered = getScheduler(sender).handleReply(sender, transfer.getSentNanos());
+                if (task != null) {
+                    task.handlePosition(sender, transfer.getPosition(), transfer.getSentNanos(), answered);
+                }
+            }
+            case REQUEST -> {
+                opened.sendTransfer(
+                        sender,
+                        transfer.toBuilder().setOffer(task == null ? StateOffer.newBuilder() : task.describeOffer()));
+                if (task != null) {
+                    task.recordUse();
+                    task.getTargets().handleRequest(sender, transfer.getRequest());
+                }
+            }
+            case OFFER -> {
+                if (task != null) {
+                    task.handleOffer(sender, transfer.getOffer(), transfer.getSentNanos());
+                }
+            }
+            case BODY_NOT_SET -> {}
+        }
+    }
+
+    private StoreContext openFiles() {
+        try {
+            ChunkFile chunks = new ChunkFile(disk, loop, settings.format(), settings.limitBytes());
+            LocalStates states = new LocalStates(disk, loop, chunks, this::handleCommit);
+            ChunkBatch baseBatch = new ChunkBatch(settings.format());
+            return new StoreContext(
+                    settings.self(),
+                    loop,
+                    network,
+                    chunks,
+                    states,
+                    batch,
+                    baseBatch,
+                    this::getScheduler,
+                    this::markChanged);
+        } catch (IOException e) {
+            throw new UncheckedIOException(
+                    "cannot open the state store in %s: %s. To start without its copies, delete the files '%s' and '%s'"
+                            .formatted(disk, e.getMessage(), ChunkFile.NAME, StateIndex.NAME),
+                    e);
+        }
+    }
+
+    private TaskStates getTask(StateKey key) {
+        scheduleTick();
+        TaskStates task = tasks.computeIfAbsent(
+                key, _ -> new TaskStates(key, Objects.requireNonNull(context, "start must be called first")));
+        task.recordUse();
+        return task;
+    }
+
+    private UploadScheduler getScheduler(NodeId node) {
+        return node.site().equals(settings.self().site()) ? inSiteScheduler : crossSiteScheduler;
+    }
+
+    private void handleCommit(StateKey key) {
+        TaskStates task = tasks.get(key);
+        if (task != null) {
+            task.notifySources();
+            markChanged(key);
+        }
+    }
+
+    private void markChanged(StateKey key) {
+        if (changedKeys.isEmpty()) {
+            loop.execute(this::reportChanges);
+        }
+        changedKeys.add(key);
+    }
+
+    private void reportChanges() {
+        Map<StateKey, StateStatus> changes = new LinkedHashMap<>();
+        for (StateKey key : changedKeys) {
+            TaskStates task = tasks.get(key);
+            StateStatus status = task == null ? null : task.describeStatus();
+            if (status != null && !status.equals(reportedStatuses.put(key, status))) {
+                changes.put(key, status);
+            }
+        }
+        changedKeys.clear();
+        if (!changes.isEmpty()) {
+            nodeLoop.execute(() -> changes.forEach(listener));
+        }
+    }
+
+    private void scheduleTick() {
+        if (tickScheduled) {
+            return;
+        }
+        tickScheduled = true;
+        loop.schedule(Timing.computeTickDelay(loop.nanoTime()), () -> {
+            tickScheduled = false;
+            // A task without a state has reported that it is idle by now.
+            tasks.values().removeIf(task -> task.isEmpty() && reportedStatuses.remove(task.getKey()) != null);
+            tasks.values().forEach(TaskStates::tick);
+            inSiteScheduler.tick();
+            crossSiteScheduler.tick();
+            Objects.requireNonNull(scrubber).tick();
+            if (!tasks.isEmpty()) {
+                scheduleTick();
+            }
+        });
+    }
+
+    private Consumer<StateResult> toNodeLoop(Consumer<StateResult> callback) {
+        return result -> nodeLoop.execute(() -> callback.accept(result));
+    }
+}
