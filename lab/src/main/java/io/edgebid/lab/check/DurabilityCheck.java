@@ -178,14 +178,16 @@ record DurabilityCheck(RunIndex run, Consumer<Violation> violations) {
                         .filter(winner -> winner.site().equals(host)
                                 && !winner.isForwarding()
                                 && wait.overlaps(new Interval(winner.getStartUs(), winner.getEndUs())))
-                        .map(Reservation::line)
-                        .allMatch(line ->
-                                (line.listDevices().isEmpty() || isModelInUse(host, line, submit.model(), wait))
-                                        && run.streamResidencies(host, requireNonNull(line.machine()), submit.model())
-                                                .anyMatch(residency ->
-                                                        residency.isLoadedAt(wait.startUs() - MAX_MODEL_REPORT_US)
-                                                                && residency.isLoadedAt(wait.endUs())
-                                                                && !hasCrashedSinceLoad(residency, wait.endUs())));
+                        .allMatch(winner -> {
+                            LedgerLine line = winner.line();
+                            // A request can take over a preparation that began before the model was loaded.
+                            long startUs = Math.min(winner.getStartUs(), wait.startUs());
+                            return (line.listDevices().isEmpty() || isModelInUse(host, line, submit.model(), wait))
+                                    && run.streamResidencies(host, requireNonNull(line.machine()), submit.model())
+                                            .anyMatch(residency -> residency.isLoadedAt(startUs - MAX_MODEL_REPORT_US)
+                                                    && residency.isLoadedAt(wait.endUs())
+                                                    && !hasCrashedSinceLoad(residency, wait.endUs()));
+                        });
     }
 
     /** Returns whether a ready task of {@code model} ran on the devices of {@code winner} throughout {@code wait}. */

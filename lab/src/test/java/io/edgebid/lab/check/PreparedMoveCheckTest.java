@@ -36,6 +36,21 @@ class PreparedMoveCheckTest extends CheckerFixture {
         assertBrokenRule(expectedRule);
     }
 
+    @ParameterizedTest
+    @CsvSource({"100, NOT_STARTED_WITHOUT_FAULT", "3000,"})
+    void judgesAnAdoptedWinnerByItsModelAtItsReservation(long loadedMs, Rule expectedRule) {
+        record.addPreload("a", 0, 9000, Reason.SUSPENDED)
+                .addReady(500)
+                .addRequest(new Offload(6000.0, "a", ORIGIN), createPreparing(6040, HOST))
+                .addCommitment("a", HOST, 0, 2000, END_MS)
+                .addExecution("a", HOST, 0, 9010, END_MS, null, 1_000_000)
+                .setSimulatedTasks(true)
+                .addEmptyLog()
+                .addModel("detector", 50, HOST, 0, 0, loadedMs, END_MS)
+                .addModel("detector", 50, ORIGIN, 0, 0, 100, END_MS);
+        assertBrokenRule(expectedRule);
+    }
+
     @Test
     void allowsPreparingForAModelThatACrashHasUnloaded() {
         addPreparedOffload(8500, 12_000, 9000);
