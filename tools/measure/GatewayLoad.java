@@ -4,9 +4,8 @@ import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import io.edgebid.api.ClientConfig;
 import io.edgebid.api.PlacementAnswer;
-import io.edgebid.api.Sha256;
 import io.edgebid.api.json.Json;
-import io.edgebid.core.model.NodeId;
+import io.edgebid.gateway.adapter.AdapterCertificate;
 import io.edgebid.gateway.protocol.AdapterEndpoint;
 import io.edgebid.gateway.protocol.Http2Pipelines;
 import io.edgebid.gateway.protocol.Sockets;
@@ -22,8 +21,6 @@ import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.codec.LineBasedFrameDecoder;
 import io.netty.handler.codec.http.*;
 import io.netty.handler.codec.http2.Http2StreamFrameToHttpObjectCodec;
-import io.netty.handler.ssl.SslContext;
-import io.netty.handler.ssl.SslContextBuilder;
 import java.util.concurrent.*;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.HdrHistogram.Histogram;
@@ -43,8 +40,8 @@ static final int CUTOVER_MS = 50;
 static final String CHUNK_START = "data: {\"id\":\"chatcmpl-00000000000000000000000000000000\",\"object\":\"chat.completion.chunk\","
         + "\"created\":1800000000,\"model\":\"m\",\"choices\":[{\"index\":0,\"delta\":{\"content\":\"";
 
-final EventLoopGroup serverLoops = Sockets.createLoops(2);
-final EventLoopGroup clientLoops = Sockets.createLoops(2);
+final EventLoopGroup serverLoops = Sockets.createLoops(Runtime.getRuntime().availableProcessors() / 2);
+final EventLoopGroup clientLoops = Sockets.createLoops(Runtime.getRuntime().availableProcessors() / 2);
 final Map<EventLoop, List<Set<Generator>>> wheelsByLoop = new HashMap<>();
 final Map<String, Generator> generatorsByPath = new ConcurrentHashMap<>();
 final Map<String, String> pathsByTask = new ConcurrentHashMap<>();
@@ -239,7 +236,8 @@ List<String> prepareNginx(Path directory, int port, String cores) throws Excepti
     Files.writeString(directory.resolve("nginx.conf"), """
             daemon off; user root; pid nginx.pid; error_log stderr; worker_processes %s;
             events { worker_connections 16384; }
-            http { access_log off; server { listen 127.0.0.1:%d reuseport backlog=4096;
+            http { access_log off; client_body_temp_path body; proxy_temp_path proxy; fastcgi_temp_path fastcgi; uwsgi_temp_path uwsgi; scgi_temp_path scgi;
+              server { listen 127.0.0.1:%d reuseport backlog=4096;
               location / { proxy_pass http://127.0.0.1:%d; proxy_http_version 1.1; proxy_buffering off; } } }
             """.formatted(workerCount, port, startPlainServer()));
     return List.of("nginx", "-p", directory.toString(), "-e", "stderr", "-c", "nginx.conf");
@@ -248,12 +246,10 @@ List<String> prepareNginx(Path directory, int port, String cores) throws Excepti
 List<String> prepareGateway(Path directory, int port) throws Exception {
     CertificateAuthority authority = CertificateAuthority.generate();
     for (int index = 0; index < ADAPTER_COUNT; index++) {
-        var credential = authority.issueCertificate(new NodeId("a", index), "127.0.0.1", 0);
-        SslContext tls = SslContextBuilder.forServer(credential.parsePrivateKey(), credential.parseCertificate()).build();
-        int adapterPort = bindServer(serverLoops.next(), channel -> Http2Pipelines.addHandlers(channel, tls, Sockets.createInitializer(
+        AdapterCertificate certificate = AdapterCertificate.generateCertificate();
+        int adapterPort = bindServer(serverLoops.next(), channel -> Http2Pipelines.addHandlers(channel, certificate.tls(), Sockets.createInitializer(
                 stream -> stream.pipeline().addLast(new Http2StreamFrameToHttpObjectCodec(true), new HttpObjectAggregator(1 << 20), new Generator(true)))));
-        byte[] digest = Sha256.createDigest().digest(credential.parseCertificate().getEncoded());
-        adapters.add(new AdapterEndpoint("127.0.0.1", adapterPort, "", HexFormat.of().formatHex(digest)));
+        adapters.add(new AdapterEndpoint("127.0.0.1", adapterPort, "", certificate.fingerprint()));
     }
     System.setProperty("sun.net.httpserver.nodelay", "true");
     HttpServer site = HttpServer.create(new InetSocketAddress("127.0.0.1", 0), 4096, "/", this::answerAsSite);

@@ -20,10 +20,10 @@ import org.bouncycastle.operator.OperatorCreationException;
 import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
 
 /** A key that lives as long as one adapter, and never leaves its memory. Gateways pin its certificate. */
-record AdapterCertificate(SslContext tls, String fingerprint) {
+public record AdapterCertificate(SslContext tls, String fingerprint) {
     private static final Instant NO_EXPIRY = Instant.parse("9999-12-31T23:59:59Z");
 
-    static AdapterCertificate generateCertificate() {
+    public static AdapterCertificate generateCertificate() {
         try {
             KeyPairGenerator generator = KeyPairGenerator.getInstance("EC");
             generator.initialize(256);
