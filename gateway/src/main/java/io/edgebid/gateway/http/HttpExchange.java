@@ -1,5 +1,6 @@
 package io.edgebid.gateway.http;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.edgebid.api.json.Json;
@@ -13,7 +14,6 @@ import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.EventLoop;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
-import io.netty.handler.codec.http.DefaultHttpContent;
 import io.netty.handler.codec.http.DefaultHttpResponse;
 import io.netty.handler.codec.http.DefaultLastHttpContent;
 import io.netty.handler.codec.http.FullHttpResponse;
@@ -22,24 +22,30 @@ import io.netty.handler.codec.http.HttpHeaderValues;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponse;
 import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpServerCodec;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
 
 /** One request's response and its share of the memory budget. Confined to the connection's event loop. */
 final class HttpExchange implements ClientResponse {
+    private static final String CRLF = "\r\n";
+
     private final ChannelHandlerContext context;
+    private final ChannelHandlerContext codecContext;
     private final MemoryBudget.Reservation reservation;
     private final boolean chunked;
     private final Runnable onEnded;
     private long requestBytes;
     private boolean keepsAlive;
     private boolean streaming;
+    private boolean flushScheduled;
     private boolean ended;
     private Runnable onWritable = () -> {};
     private Runnable onDisconnected = () -> {};
 
     HttpExchange(ChannelHandlerContext context, HttpRequest request, MemoryBudget budget, Runnable onEnded) {
         this.context = context;
+        this.codecContext = context.pipeline().context(HttpServerCodec.class);
         this.reservation = budget.new Reservation();
         this.chunked = request.protocolVersion().equals(HttpVersion.HTTP_1_1);
         this.keepsAlive = chunked && HttpUtil.isKeepAlive(request);
@@ -122,8 +128,33 @@ final class HttpExchange implements ClientResponse {
         if (last) {
             endResponse(context.writeAndFlush(new DefaultLastHttpContent(events)));
         } else {
-            var _ = context.writeAndFlush(new DefaultHttpContent(events), context.voidPromise());
+            writeChunk(events);
         }
+    }
+
+    /**
+     * The path of every token. The HTTP encoder would make three buffers of a chunk. The flush waits for the loop's other
+     * input, so a gateway that falls behind sends several tokens of a reply in one system call (journal/gateway.md).
+     */
+    private void writeChunk(ByteBuf events) {
+        ByteBuf chunk = events;
+        if (chunked) {
+            String header = Integer.toHexString(events.readableBytes()) + CRLF;
+            chunk = context.alloc().ioBuffer(header.length() + events.readableBytes() + CRLF.length());
+            chunk.writeCharSequence(header, US_ASCII);
+            chunk.writeBytes(events).writeCharSequence(CRLF, US_ASCII);
+            events.release();
+        }
+        var _ = codecContext.write(chunk, codecContext.voidPromise());
+        if (!flushScheduled) {
+            flushScheduled = true;
+            context.executor().execute(this::flushChunks);
+        }
+    }
+
+    private void flushChunks() {
+        flushScheduled = false;
+        codecContext.flush();
     }
 
     @Override
