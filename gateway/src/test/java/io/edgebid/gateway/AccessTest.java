@@ -52,6 +52,13 @@ class AccessTest extends AbstractGatewayTest {
     }
 
     @Test
+    void listsTheSitesModelsByTheNamesThatTasksUse() throws Exception {
+        assertThat(fetchJson(createRequest(startGateway("token", ""), "/v1/models"), 200)
+                        .findValuesAsText("id"))
+                .containsExactly("local", "shipped");
+    }
+
+    @Test
     void invalidRequestsCreateNoTask() throws Exception {
         GatewayServer gateway = startGateway("token", "");
 

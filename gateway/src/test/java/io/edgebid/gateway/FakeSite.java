@@ -2,6 +2,7 @@ package io.edgebid.gateway;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.sun.net.httpserver.HttpExchange;
+import io.edgebid.api.MachineListing;
 import io.edgebid.api.PlacementAnswer;
 import io.edgebid.api.ProblemType;
 import io.edgebid.api.json.Json;
@@ -17,6 +18,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
 
 /** An origin's API and the node of its hosts, each of which is a real adapter. An execution's id is its fencing token. */
 final class FakeSite extends LoopbackServer {
@@ -134,6 +136,15 @@ final class FakeSite extends LoopbackServer {
                 ObjectNode line = event == null ? parseJson("{'type': 'heartbeat'}") : event.deepCopy();
                 sendText(exchange, Json.toText(line.put("cursor", "1").put("time", "")) + "\n");
             }
+        } else if (exchange.getRequestURI().getPath().equals("/v1/machines")) {
+            List<MachineListing.Model> models = Stream.of("local", "shipped@0a1b", "shipped@2c3d")
+                    .map(name -> new MachineListing.Model(name, 1, true, null, null))
+                    .toList();
+            sendJson(
+                    exchange,
+                    200,
+                    new MachineListing(List.of(new MachineListing.Machine(
+                            0, 0, true, false, 1, 1, 1, 1, false, null, null, null, models))));
         } else {
             sendJson(exchange, 200, Map.of("tasks", statusesByTask.values()));
         }

@@ -96,7 +96,8 @@ public final class ChatService {
                                 .map(MachineListing.Machine::models)
                                 .filter(Objects::nonNull)
                                 .flatMap(List::stream)
-                                .map(MachineListing.Model::model)
+                                // A model from the API is in memory as NAME@VERSION, and a task names it without that.
+                                .map(model -> model.model().replaceFirst("@[0-9a-f]+$", ""))
                                 .distinct()
                                 .sorted()
                                 .toList());
