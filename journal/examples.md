@@ -3,6 +3,8 @@
 A run record's service gap ends when the new execution is ready. A user also waits until the gateway has learned the new
 endpoint and has connected to it. So the camera and chat examples are measured where their results arrive.
 
+These figures are of the examples' own Python gateways, which [`edgebid gateway`](gateway.md) has replaced.
+
 ## Method
 
 `examples/measure/measure-all DIR` runs these steps. The city has eight node processes, five at the origin and three at a site 30 ms away.

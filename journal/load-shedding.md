@@ -25,6 +25,13 @@ Admission and shedding knew only declared slots, memory and uplink. A `llama-ser
 So hysteresis on the load alone does nothing against oscillation. The memory has to be a number of tasks.
 With a queue, the only way to learn that a jam is over is to try one more task. The 12 moves are 2 returns that stayed, and tries at growing intervals.
 
+## On real processes
+
+`tools/measure/shed-on-load` runs the same jam on six nodes and four cores, with a queue that Prometheus's format exports. In one run, eight cameras had moved after 2.2 s, and the last late frame came after 3.5 s.
+The next 100 s had six moves: two returns that stayed, and one failed try of two cameras, which made 144 frames late. All were back 36 s after the jam.
+
+A stock `llama-server` with two slots got four chats, and `llamacpp:requests_deferred` as its metric. The two that queued moved, and had their first token after 1.9 s. The replies ahead of them took over 13 s.
+
 ## Where the limit lives
 
 The worker computes it, and reports it with the server's status. The leader only compares it with the ledger's count, in admission and in `LoadShedder`.
