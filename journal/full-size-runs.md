@@ -48,3 +48,9 @@ After the replay, fetching the records took 2 s, and assembling, checking and re
 - **The cache gained little**, although we expected it to halve the start. A cache is also not found after a copy that changes the time of `lib/`, which we reset for that run.
 - A batch of 16 workers took about 20 s, or 10 core-seconds a node against 4 alone. We suspect the dials of started nodes to absent peers, through a network that uses the hosts' cores. We did not trace it.
 - From the last live node to the last ready one took 27 s, and over 33 s in the second run, with every connection open. We did not trace that either.
+
+## Question for several hosts: the city with state
+
+With the state store, six voters and the pipelined log, does `metro` run at all, and where does its time go? One host cannot hold its 2,893 processes or its 50 GiB of states,
+and on `metro-small` all nodes share one disk. The smallest cluster that has run a city of that size has 40 hosts of 8 cores. The same hosts then run `stadium-x10`,
+which differs only in having no state, to tell the cost of state from that of the burst.
