@@ -57,7 +57,7 @@ class TokenFileTest {
             {"version": 1, "tokens": []} | number of tokens
             {"version": 1, "tokens": [{"role": "operator", "sha256": "TOKEN"}]} | 64 hexadecimal
             {"version": 1, "tokens": [{"role": "operator", "token": "TOKEN"}]} | line 1
-            {"version": 1, "tokens": [{"role": "admin", "sha256": "DIGEST"}]} | read_only
+            {"version": 1, "tokens": [{"role": "owner", "sha256": "DIGEST"}]} | read_only
             {"version": 1, "tokens": [{"role": "operator", "sha256": "DIGEST"}, {"role": "read_only", "sha256": "DIGEST"}]} | twice
             """)
     void rejectsInvalidFileWithoutRepeatingAToken(String content, String expectedMessage) throws IOException {
