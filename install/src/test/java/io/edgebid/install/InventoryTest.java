@@ -128,7 +128,7 @@ class InventoryTest {
             simulate_tasks: true | ''                    | 7  | machine a.0 has no process_executor
             simulate_tasks: true | simulate_tasks: false | 7  | set simulate_tasks: true
             simulate_tasks: true | 'process_executor:'   | 7  | machine a.0 has no process_executor
-            simulate_tasks: true | 'process_executor: {}' | 18 | models: required key is missing
+            simulate_tasks: true | 'process_executor: {}' | 18 | the number of models must be from 1 to 256, got 0
             simulate_tasks: true | 'process_executor: {models: {m: {command: [x], heartbeat_timeout_s: }}}' | 18 | heartbeat_timeout_s: has no value
             simulate_tasks: true | 'process_executor: {models: {m: {command: [x], server: }}}' | 18 | server: has no value
             simulate_tasks: true | 'process_executor: {models: {m: {command: [x], server: {max_tasks: 0, weights_mib: 1}}}}' | 18 | max_tasks must be from 1 to 500
