@@ -26,17 +26,18 @@ final class SettlingCheck implements SimulationListener {
 
     private final SimulatedCity city;
     private final long maxStopNanos;
-    private long lastStartNanos;
+    private long lastMoveNanos;
 
     SettlingCheck(SimulatedCity city, long maxStopNanos) {
         this.city = city;
         this.maxStopNanos = maxStopNanos;
     }
 
+    /** A cutover is not over until its state has arrived, which can be long after its winner committed the capacity. */
     @Override
     public void onExecutionLine(NodeId node, ExecutionLine line) {
-        if (line.event() == ExecutionLine.Event.START) {
-            lastStartNanos = city.getEvents().getNowNanos();
+        if (line.event() == ExecutionLine.Event.START || line.reason() == ExecutionLine.Reason.SUSPENDED) {
+            lastMoveNanos = city.getEvents().getNowNanos();
         }
     }
 
@@ -44,7 +45,7 @@ final class SettlingCheck implements SimulationListener {
     @Override
     public void onLedgerLine(NodeId node, LedgerLine line) {
         if (line.event() == CapacityChange.Kind.COMMIT) {
-            lastStartNanos = city.getEvents().getNowNanos();
+            lastMoveNanos = city.getEvents().getNowNanos();
         }
     }
 
@@ -62,8 +63,8 @@ final class SettlingCheck implements SimulationListener {
     }
 
     List<String> listFailures(List<HistoryLine> history) {
-        return city.getEvents().getNowNanos() - lastStartNanos < IDLE_NANOS + maxStopNanos
-                ? List.of("oscillation: a task still started at " + lastStartNanos / 1000 + " us")
+        return city.getEvents().getNowNanos() - lastMoveNanos < IDLE_NANOS + maxStopNanos
+                ? List.of("oscillation: a task still moved at " + lastMoveNanos / 1000 + " us")
                 : DueMoves.listDueMoves(new RunIndex(city.createRecord(history))).stream()
                         .map("move_overdue: "::concat)
                         .toList();
