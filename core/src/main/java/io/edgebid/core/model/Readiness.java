@@ -12,6 +12,11 @@ public record Readiness(boolean preparationRequired, long loadNanos, long queueN
     /** A shorter wait for a turn is not worth a worse fit or another bid. */
     public static final long NEGLIGIBLE_QUEUE = Timing.TICK_INTERVAL;
 
+    /** Returns whether a restore is so long that the previous task's cutover on its device must not wait for it, and goes first. */
+    public static boolean awaitsCutovers(long restoreNanos) {
+        return restoreNanos > Timing.HANDOVER_BUDGET;
+    }
+
     /** Returns the part that differs between machines. */
     public long getWaitNanos() {
         return loadNanos + queueNanos;

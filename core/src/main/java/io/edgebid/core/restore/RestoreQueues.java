@@ -38,6 +38,7 @@ public final class RestoreQueues {
 
     /**
      * @param loadedNanos when its model is expected to be loaded, before which it delays no other
+     * @param costNanos for how long it keeps later ones waiting
      * @param expiryNanos when it is so overdue that it is taken to have stalled
      */
     private record Turn(
@@ -162,7 +163,7 @@ public final class RestoreQueues {
                 reservation.getHoldId(),
                 deviceIds,
                 nowNanos + loadNanos,
-                costNanos,
+                Readiness.awaitsCutovers(costNanos) ? costNanos + Timing.HANDOVER_BUDGET : costNanos,
                 reported,
                 nowNanos + Cutovers.computeMaxPreparation(readyNanos)));
         queue.turns.sort(Comparator.comparingLong(Turn::loadedNanos));

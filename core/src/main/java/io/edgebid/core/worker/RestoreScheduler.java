@@ -3,6 +3,7 @@ package io.edgebid.core.worker;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
+import io.edgebid.core.model.Readiness;
 import io.edgebid.core.model.Timing;
 import io.edgebid.core.proto.Assignment;
 import io.edgebid.core.proto.DeviceSlots;
@@ -18,6 +19,13 @@ import org.jspecify.annotations.Nullable;
  * with all of them. Models load at once, and catch-ups and starts wait for no turn.
  */
 final class RestoreScheduler {
+    private enum Stage {
+        WAITING,
+        RESTORING,
+        /** It catches up and starts. A server may do that only after a restore that has begun, while the task is stopped. */
+        CUTOVER
+    }
+
     private final TaskExecutor executor;
     /** Those that have not had their turn, or have it now. */
     private final List<QueuedPreparation> queue = new ArrayList<>();
@@ -51,13 +59,11 @@ final class RestoreScheduler {
 
     /** Gives each free device to the first preparation that has its model and its state. That may be prepared at once. */
     void startTurns(long nowNanos) {
-        queue.removeIf(preparation -> preparation.hasEndedTurn(nowNanos));
-        List<QueuedPreparation> restoring = new ArrayList<>(queue);
-        restoring.removeIf(preparation -> !preparation.hasStartedTurn());
+        queue.forEach(preparation -> preparation.recordProgress(nowNanos));
+        queue.removeIf(preparation -> nowNanos >= preparation.turnEndNanos);
         for (QueuedPreparation preparation : queue) {
-            if (preparation.canRestore() && restoring.stream().noneMatch(preparation::sharesDevice)) {
+            if (preparation.canRestore() && queue.stream().noneMatch(other -> other.blocks(preparation))) {
                 preparation.startTurn(nowNanos);
-                restoring.add(preparation);
             }
         }
     }
@@ -70,7 +76,8 @@ final class RestoreScheduler {
         /** Gives the executor the newest state that has waited for the turn. */
         private @Nullable LongConsumer pendingRestore;
 
-        private long turnStartNanos = Timing.NEVER;
+        private Stage stage = Stage.WAITING;
+        private long turnEndNanos = Long.MAX_VALUE;
 
         QueuedPreparation(Assignment assignment, PreparedExecution execution) {
             this.machine = assignment.getMachine();
@@ -108,7 +115,10 @@ final class RestoreScheduler {
         @Override
         public TaskExecutor.Execution start(
                 Assignment assignment, long nowNanos, long expiryNanos, LongConsumer onChanged) {
-            queue.remove(this);
+            // The task's first request follows its start.
+            stage = Stage.CUTOVER;
+            pendingRestore = null;
+            turnEndNanos = nowNanos + Timing.REPLY_TIMEOUT;
             return execution.start(assignment, nowNanos, expiryNanos, onChanged);
         }
 
@@ -119,7 +129,7 @@ final class RestoreScheduler {
         }
 
         private void restoreInTurn(LongConsumer restore, long nowNanos) {
-            if (hasStartedTurn()) {
+            if (stage != Stage.WAITING) {
                 restore.accept(nowNanos);
             } else {
                 pendingRestore = restore;
@@ -134,21 +144,25 @@ final class RestoreScheduler {
         void startTurn(long nowNanos) {
             LongConsumer restore = requireNonNull(pendingRestore);
             pendingRestore = null;
-            turnStartNanos = nowNanos;
+            stage = Stage.RESTORING;
+            // One that takes twice its cost goes on beside the next, so that one that hangs blocks no other.
+            turnEndNanos = nowNanos + 2 * costNanos + Timing.TICK_INTERVAL;
             restore.accept(nowNanos);
         }
 
-        boolean hasStartedTurn() {
-            return turnStartNanos != Timing.NEVER;
+        void recordProgress(long nowNanos) {
+            if (stage == Stage.RESTORING && execution.isPrepared()) {
+                stage = Stage.CUTOVER;
+                turnEndNanos = nowNanos + 2 * Timing.HANDOVER_BUDGET;
+            }
         }
 
-        /** A restore that takes twice its cost goes on beside the next, so that one that hangs blocks no other. */
-        boolean hasEndedTurn(long nowNanos) {
-            return hasStartedTurn()
-                    && (execution.isPrepared() || nowNanos - turnStartNanos > 2 * costNanos + Timing.TICK_INTERVAL);
+        boolean blocks(QueuedPreparation next) {
+            return (stage == Stage.RESTORING || (stage == Stage.CUTOVER && Readiness.awaitsCutovers(next.costNanos)))
+                    && sharesDevice(next);
         }
 
-        boolean sharesDevice(QueuedPreparation other) {
+        private boolean sharesDevice(QueuedPreparation other) {
             return machine == other.machine
                     && (deviceIds.isEmpty()
                             || other.deviceIds.isEmpty()

@@ -47,7 +47,10 @@ class TimedBidTest {
         assertThat(countTargets(Execution::machine).values()).containsExactly(5L, 5L, 5L);
         assertThat(listGapsMs()).hasSize(15).allMatch(gapMs -> gapMs < MAX_GAP_MS);
         // Restores that shared a machine would all end after 5 s.
-        assertThat(listMoveSeconds().stream().map(Math::floor).distinct()).containsExactly(1.0, 2.0, 3.0, 4.0, 5.0);
+        List<Double> moveSeconds = listMoveSeconds();
+        assertThat(moveSeconds.get(2)).isLessThan(1.2);
+        // The next restore on a machine begins 0.2 s after the previous task's start.
+        assertThat(moveSeconds.get(3) - moveSeconds.getFirst()).isBetween(1.2, 1.4);
     }
 
     @Test
@@ -57,7 +60,7 @@ class TimedBidTest {
 
         simulateCity("b");
 
-        // A fourth chat on a machine would be ready after 8.2 s, which is within the margin of the deadline.
+        // A fourth chat on a machine would be ready after 9.4 s.
         assertThat(listOffloads().stream().filter(line -> line.answer().isRefused()))
                 .hasSize(7)
                 .allMatch(line -> "preparation_too_slow".equals(line.answer().reason()));
@@ -87,7 +90,7 @@ class TimedBidTest {
         simulateCity("b");
 
         assertThat(listGapsMs()).hasSize(24).allMatch(gapMs -> gapMs < MAX_GAP_MS);
-        assertThat(listMoveSeconds().getLast()).isBetween(16.0, 18.0);
+        assertThat(listMoveSeconds().getLast()).isBetween(17.0, 20.0);
         assertThat(listOffloads().stream().filter(line -> line.answer().cutoverInS() > 9))
                 .hasSize(15);
     }

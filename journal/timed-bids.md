@@ -1,0 +1,69 @@
+# Bids in time, and deadlines that follow them
+
+## The problem
+
+A bid promised capacity, and said only when the model would be loaded. Two outages followed, both foreseeable.
+
+- A site gave every task to its best-fitting machine. Sixteen chats of 4,096 tokens went to one `llama-server`, while two idle ones stood beside it.
+- The deadline of 9 s stopped a working task whatever its winner had bid. With cold models, chats then ran nowhere for 75 s.
+
+[The protocol](../docs/protocol.md#restore-queues) describes today's rules.
+
+## Choices
+
+| Question | Chosen | Not chosen |
+|---|---|---|
+| Who knows a restore's cost? | The task, as `restore_ms`. The `openai` adapter measures its server's prefill rate over whole busy periods, so that concurrent prefills do not inflate it | The node: it times a chat's first restore when that is still empty. A cost for each model: chats differ by a factor of 100 |
+| A task that reports none | A chat counts 100 ms in the choice of a device, and nothing in a bid | Counting it in bids: a shed of 200 cheap chats would be refused for a guess |
+| Who orders the restores? | The worker, once the model is loaded and the state has arrived | The leader: each turn would cost a round trip, and a large transfer would hold up the prefills |
+| When does a turn leave the leader's queue? | When the task is ready, by its worker's report | By the estimate: errors would add up |
+| The deadline for a slow winner | Twice its bid. The cutover still comes as soon as it is prepared | The bid itself: any error forces the cutover |
+| A load that the winner has never done | The origin announces what it has measured | The former guess of 10 s, which names 20 s for a load of 83 |
+
+We built only the chosen ones.
+
+## Sixteen chats on `llama-server`
+
+Two sites of three machines, 30 ms apart, all on 8 cores of a shared host. Each server has one thread and a model with random weights that prefills 4,096 tokens in 2.0 to 3.0 s.
+Sixteen clients stream through the gateway. A pause is the longest time between two tokens at a client. One run each; every reply was intact.
+
+| Build | Request | Server's batch | Placed | Forced | Longest pause, s | Last cutover, s |
+|---|---|---|---|---|---|---|
+| Before (287f2f80) | Shed | 256 | 16, on one machine | 12 | 26.1 | 9.0 |
+| Queues | Shed | 2,048 | 9 | 0 | 3.0 | 8.8 |
+| Queues | Shed | 256 | 9 | 0 | 3.1 | 8.3 |
+| Queues | Offloads | 256 | 16 | 0 | 6.6 | 18.0 |
+| **Also: a long restore waits for the previous cutover** | Shed | 256 | 6 | 0 | **0.51** | 6.7 |
+| | Offloads | 2,048 | 16 | 0 | **1.53** | 17.7 |
+
+We first blamed the pauses of 3 s on the server's batch size, and were wrong. Its default of 2,048 does stall the running chats for about 1.3 s, but 256 changed nothing.
+The last chat of each machine paused for only 0.3 to 0.5 s, which pointed to the next restore: it began as soon as a task was prepared, and the server put that task's first request behind it.
+The simulator could not show this, since its prefills share a machine equally. The wait costs about 0.4 s for each turn, and so this shed three of its nine tasks.
+
+## In the simulator
+
+Seed 1, 120 sites and 3,000 requests, 90 s of idle time, one run each. No run had a violation.
+
+| | Cold models: before | After | 97% full: before | After |
+|---|---|---|---|---|
+| Service gap p99; maximum | 74.7 s; 80.8 s | **36 ms**; 82.1 s | 33.9 s; 76.0 s | **38 ms**; 64 ms |
+| Forced cutovers | 368 | 10 | 5 | 0 |
+| Task-seconds without service in moves | 9,923 | 379 | 345 | 11 |
+| Source release p99 | 9.3 s | 85.6 s | 9.0 s | 25.9 s |
+| Placed share | 99.2% | 99.3% | 94.0% | 93.4% |
+| Wait p99, ms | 178 | 179 | 353 | 300 |
+
+The cold city has 50 models and no cache. Six of its offloaded tasks still had gaps of 22 to 82 s. All stopped before 9 s, two even before their offloads, so we infer that making room forced them.
+The later release is the price: a source keeps its capacity for as long as its winner loads. A shed does not pay it, and passes over such tasks instead.
+
+On `metro-small`, the last task was ready after 3.7 s, against 5.4, and the source release p99 fell from 2.9 to 2.6 s. Its log had changed in between too.
+The chats now use every machine of a site that has room. The busiest got 63,000 tokens, which is 4 s at its rate. Sites still differ by a factor of two, since a site is avoided only from a queue of 2 s.
+
+## What is open
+
+- Only a task at its origin has its cost announced. A guest's host would have to send it in its statuses. Until then its recall, return or eviction counts as 100 ms.
+- A submission's context is in its opaque parameters, so its prefill takes no turn and is in no bid.
+- A bid is revised only when its load ends. A hold lasts one round trip, so a shorter queue would seldom arrive in time.
+- A shed's plan is fixed before its bids. A task that is refused as too slow is not replaced by another.
+- A move for latency is still forced at 9 s. A watermark stops one-task commands as fast as its window allows; only drains and returns take turns.
+- The leader does not know that loads on one disk slow each other down. The factor of two has to cover that.
