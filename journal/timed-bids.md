@@ -56,10 +56,20 @@ Seed 1, 120 sites and 3,000 requests, 90 s of idle time, one run each. No run ha
 The cold city has 50 models and no cache. Six of its offloaded tasks still had gaps of 22 to 82 s. All stopped before 9 s, two even before their offloads, so we infer that making room forced them.
 The later release is the price: a source keeps its capacity for as long as its winner loads. A shed does not pay it, and passes over such tasks instead.
 
-On `metro-small`, the last task was ready after 3.7 s, against 5.4, and the source release p99 fell from 2.9 to 2.6 s. Its log had changed in between too.
+On `metro-small`, the last task was ready after 3.7 s, against 4.1 at 287f2f80, and the source release p99 was 2.6 s against 3.0. That is little, and the two builds also differ in their voters.
 The chats now use every machine of a site that has room. The busiest got 63,000 tokens, which is 4 s at its rate. Sites still differ by a factor of two, since a site is avoided only from a queue of 2 s.
 
+## Transfers
+
+A state's bottleneck is its source's uplink, which no bidder knows. So the origin adds the transfer to the winning bid, from the bytes of its open moves and the declared `uplink_mbps`.
+A shed is decided by that estimate. A deadline needs a bound instead, since no measurement precedes the first answer, and a declared 1,000 Mbit/s can have 20 left.
+
+Our first bound was 64 times the bytes ahead. In `SlowTransferTest`, 40 states of 1 MiB leave through 20 of a declared 1,000 Mbit/s, and it forced 12 of them, with gaps of up to 6 s:
+the stores do not send in the order of the awards, so one of the first can be last. The bound now counts every move in negotiation too, and none is forced.
+
 ## What is open
+
+- A shed trusts the declared uplink. On a link that has much less, it is forced at 9 s. The stores measure the real rate, and could report it to their leader.
 
 - Only a task at its origin has its cost announced. A guest's host would have to send it in its statuses. Until then its recall, return or eviction counts as 100 ms.
 - A submission's context is in its opaque parameters, so its prefill takes no turn and is in no bid.

@@ -137,7 +137,7 @@ The next two tables are of the second run of each that has figures, which for th
 - **The nodes waited for the disk.** The periodic checkpoints of tasks that stay make up most of the 3.7 to 5.4 GiB written in a few seconds. All 128 nodes share the host's disk,
   so a sync took 7 to 32 ms where the scenario declares at most 3.5. Of the 20 slowest answers, 16 and 20 had an origin that was busy on disk in two runs; in the third, all had one that waited for a core.
 - The newer build waits longer, since it places the quarter of the burst that the throttle had refused.
-- **The last were chats.** A site gave them all to its best-fitting machine, whose prefill they then shared for 5 to 7 s. See [timed bids](timed-bids.md).
+- **The last were chats.** They shared the prefill of the sites' best-fitting machines for 5 to 7 s. See [timed bids](timed-bids.md).
 
 ## How `bench` measures
 

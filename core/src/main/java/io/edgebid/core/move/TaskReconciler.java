@@ -340,7 +340,7 @@ public final class TaskReconciler {
             request = search.request();
             // No new bid says when an adopted winner is ready, so its earlier one counts.
             long waitNanos = search.overrun() == Overrun.WAIT ? Math.min(cutoverNanos, minCutoverNanos) : Timing.NEVER;
-            cutoverNanos = findPreparationDeadline(search, winner, 0);
+            cutoverNanos = findPreparationDeadline(search, winner, 0, 0);
             cutoverNanos = cutoverNanos == Timing.NEVER ? cutoverNanos : Math.max(cutoverNanos, waitNanos);
             Stage cutover = nowNanos < search.cutoverNanos() ? Stage.CUTOVER : Stage.FORCED_CUTOVER;
             startHandover(winner, cutoverNanos == Timing.NEVER ? cutover : Stage.PREPARING);
@@ -382,7 +382,8 @@ public final class TaskReconciler {
                 Phase.AWARDED,
                 Contact.CURRENT);
         long readyNanos = award.readiness().getReadyNanos();
-        long deadlineNanos = findPreparationDeadline(won, winner, readyNanos);
+        long maxReadyNanos = award.readiness().getMaxReadyNanos();
+        long deadlineNanos = findPreparationDeadline(won, winner, readyNanos, maxReadyNanos);
         boolean preparable = deadlineNanos != Timing.NEVER;
         RefusalReason reason = preparable && won.overrun() == Overrun.REFUSE && isOverrun(readyNanos, deadlineNanos)
                 ? RefusalReason.REFUSAL_REASON_PREPARATION_TOO_SLOW
@@ -403,8 +404,9 @@ public final class TaskReconciler {
                         || facts.getSavedState().stored()
                         || mustPrepare(won, winner))) {
             cutoverNanos = deadlineNanos;
-            minCutoverNanos =
-                    Cutovers.isSlow(readyNanos) ? nowNanos + Cutovers.computeMaxPreparation(readyNanos) : Timing.NEVER;
+            minCutoverNanos = Cutovers.isSlow(maxReadyNanos)
+                    ? nowNanos + Cutovers.computeMaxPreparation(maxReadyNanos)
+                    : Timing.NEVER;
             startHandover(winner, Stage.PREPARING);
         } else {
             // Another site reports a task's first readiness only with its next lease renewal.
@@ -439,15 +441,15 @@ public final class TaskReconciler {
     }
 
     /** Returns {@link Timing#NEVER} if a preparation would spare the task nothing. */
-    private long findPreparationDeadline(Search won, Allocation winner, long readyNanos) {
+    private long findPreparationDeadline(Search won, Allocation winner, long readyNanos, long maxReadyNanos) {
         MoveCause cause = winner.cause();
         // A pending move may be overdue, but its task is not stopped unprepared for a site that has failed to prepare
         // it.
         long deadlineNanos = won.request() == null && isPendingCause(cause) && retries.hasFailedAtSite(winner, nowNanos)
                 ? Math.max(won.cutoverNanos(), nowNanos + Cutovers.getDefaultMaxPreparation(cause))
                 : won.cutoverNanos();
-        if (won.overrun() == Overrun.WAIT && isOverrun(readyNanos, deadlineNanos)) {
-            deadlineNanos = Math.max(deadlineNanos, won.startNanos() + Cutovers.computeMaxPreparation(readyNanos));
+        if (won.overrun() == Overrun.WAIT && isOverrun(maxReadyNanos, deadlineNanos)) {
+            deadlineNanos = Math.max(deadlineNanos, won.startNanos() + Cutovers.computeMaxPreparation(maxReadyNanos));
         }
         // Another task waits for the room, which it should not do for a cutover that is forced anyway.
         long minDurationNanos = cause == MoveCause.MOVE_CAUSE_MAKE_ROOM ? readyNanos : 0;
@@ -510,8 +512,11 @@ public final class TaskReconciler {
         Allocation winner = stopping.winner();
         if (stopping.unlessReady() && source.phase() == Phase.READY) {
             step = new Stopping(winner, stopping.awardNanos(), stopping.readiness(), false);
-            long deadlineNanos =
-                    findPreparationDeadline(won, winner, stopping.readiness().getReadyNanos());
+            long deadlineNanos = findPreparationDeadline(
+                    won,
+                    winner,
+                    stopping.readiness().getReadyNanos(),
+                    stopping.readiness().getMaxReadyNanos());
             if (deadlineNanos != Timing.NEVER) {
                 cutoverNanos = deadlineNanos;
                 startHandover(winner, Stage.PREPARING);

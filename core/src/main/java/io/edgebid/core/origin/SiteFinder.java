@@ -22,6 +22,7 @@ import io.edgebid.core.negotiation.NegotiationResult;
 import io.edgebid.core.negotiation.Refusals;
 import io.edgebid.core.proto.Announcement;
 import io.edgebid.core.proto.CandidateView;
+import io.edgebid.core.proto.Checkpoint;
 import io.edgebid.core.proto.DeclineReason;
 import io.edgebid.core.proto.FailureHistory;
 import io.edgebid.core.proto.FailureLocation;
@@ -30,6 +31,7 @@ import io.edgebid.core.proto.RefusalReason;
 import io.edgebid.core.proto.Reservation;
 import io.edgebid.core.proto.ReservationState;
 import io.edgebid.core.proto.TaskRecord;
+import io.edgebid.core.restore.TransferQueues;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -44,6 +46,7 @@ public final class SiteFinder {
     private final WorkerLeases workers;
     private final AdmissionQueue admission;
     private final ForwardingUplink forwarding;
+    private final TransferQueues transfers;
     private final List<SiteSearch> unplacedSearches = new ArrayList<>();
     private int searchCount;
     private int backgroundSearchCount;
@@ -61,6 +64,7 @@ public final class SiteFinder {
         this.workers = workers;
         this.admission = admission;
         this.forwarding = forwarding;
+        this.transfers = new TransferQueues(context);
     }
 
     public int getForegroundSearchCount() {
@@ -268,8 +272,20 @@ public final class SiteFinder {
     }
 
     private void award(SiteSearch open, Allocation.Id id, int machine, double rttMs, Readiness readiness) {
-        open.onResult.accept(
-                new Input.Awarded(id, machine, rttMs, readiness, open.result == null ? 0 : open.result.roundCount()));
+        TaskRecord row = getRow(open);
+        String source = row.getPlacement().getSite();
+        Checkpoint leaving = row.hasPlacement() && !source.equals(id.site())
+                ? Placements.findLatestCheckpoint(context, row)
+                : Checkpoint.getDefaultInstance();
+        open.onResult.accept(new Input.Awarded(
+                id,
+                machine,
+                rttMs,
+                transfers.includeTransfer(readiness, source, leaving, searchCount),
+                open.result == null ? 0 : open.result.roundCount()));
+        if (getRow(open).hasPreparation()) {
+            transfers.addTransfer(source, row.getSpec().getId(), leaving);
+        }
         Request request = open.search.request();
         if (request != null
                 && !getRow(open).getPreparation().getSourceRunning()

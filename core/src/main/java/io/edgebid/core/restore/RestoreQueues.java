@@ -139,7 +139,9 @@ public final class RestoreQueues {
     public long estimatePreparationNanos(Reservation running, boolean warm) {
         TaskSpec spec = running.getSpec();
         return Timing.fromMillis(getRestoreMs(running))
-                + (warm ? 0 : models.getDemand().getMeasuredLoadNanos(spec.getModel()));
+                + Math.max(
+                        warm ? 0 : models.getDemand().getMeasuredLoadNanos(spec.getModel()),
+                        TransferQueues.estimateTransferNanos(context.getSite(), running.getCheckpoint()));
     }
 
     private boolean requiresRestore(int machine, TaskSpec spec) {

@@ -1,0 +1,87 @@
+package io.edgebid.core.restore;
+
+import io.edgebid.core.leader.LeaderContext;
+import io.edgebid.core.model.Cutovers;
+import io.edgebid.core.model.Readiness;
+import io.edgebid.core.model.Site;
+import io.edgebid.core.model.Timing;
+import io.edgebid.core.proto.Checkpoint;
+import io.edgebid.core.proto.TaskRecord;
+import java.util.HashMap;
+import java.util.Map;
+
+/** The stored states that this origin's open moves take out of each site. They share that site's uplink. */
+public final class TransferQueues {
+    /** Only a transfer shows how much of its declared rate an uplink has left. */
+    private static final int MAX_SLOWDOWN = 64;
+
+    private static final class Queue {
+        final Map<String, Long> sizeBytesByTaskId = new HashMap<>();
+        long totalBytes;
+        long prunedNanos = Timing.NEVER;
+    }
+
+    private final LeaderContext context;
+    private final Map<String, Queue> queuesBySite = new HashMap<>();
+
+    public TransferQueues(LeaderContext context) {
+        this.context = context;
+    }
+
+    /** Returns how long the state of {@code checkpoint} takes to leave {@code site} alone, at its declared uplink. */
+    public static long estimateTransferNanos(Site site, Checkpoint checkpoint) {
+        return computeSendNanos(site, getSizeBytes(checkpoint));
+    }
+
+    /**
+     * Adds the transfer from {@code site} to a winner's {@code readiness}, if the state is in the state store.
+     *
+     * @param searchCount of the moves that are being negotiated, whose states may overtake this one
+     */
+    public Readiness includeTransfer(Readiness readiness, String site, Checkpoint checkpoint, int searchCount) {
+        if (!checkpoint.hasStored() || !context.getDirectory().containsSite(site)) {
+            return readiness;
+        }
+        Site source = context.getDirectory().getSite(site);
+        long queuedBytes = getPrunedQueue(site).totalBytes + getSizeBytes(checkpoint);
+        return readiness.withTransfer(
+                computeSendNanos(source, queuedBytes),
+                MAX_SLOWDOWN * computeSendNanos(source, queuedBytes + searchCount * getSizeBytes(checkpoint)));
+    }
+
+    /** Queues the state of a task until it has no handover from {@code site}. */
+    public void addTransfer(String site, String taskId, Checkpoint checkpoint) {
+        if (checkpoint.hasStored()) {
+            Queue queue = getPrunedQueue(site);
+            Long replacedBytes = queue.sizeBytesByTaskId.put(taskId, getSizeBytes(checkpoint));
+            queue.totalBytes += getSizeBytes(checkpoint) - (replacedBytes == null ? 0 : replacedBytes);
+        }
+    }
+
+    private Queue getPrunedQueue(String site) {
+        Queue queue = queuesBySite.computeIfAbsent(site, _ -> new Queue());
+        if (context.getAge(queue.prunedNanos) >= Timing.TICK_INTERVAL) {
+            queue.prunedNanos = context.getNowNanos();
+            queue.sizeBytesByTaskId.keySet().removeIf(taskId -> {
+                TaskRecord task = context.getLedger().getTasks().findLive(taskId);
+                return task == null
+                        || !task.hasPreparation()
+                        || !task.getPlacement().getSite().equals(site);
+            });
+            queue.totalBytes = queue.sizeBytesByTaskId.values().stream()
+                    .mapToLong(Long::longValue)
+                    .sum();
+        }
+        return queue;
+    }
+
+    private static long getSizeBytes(Checkpoint checkpoint) {
+        return checkpoint.getStored().getState().getSizeBytes();
+    }
+
+    /** A megabit a second is a bit a microsecond. */
+    private static long computeSendNanos(Site site, long sizeBytes) {
+        long sendMicros = Byte.SIZE * sizeBytes / Math.max(1, site.uplinkMbps());
+        return Timing.fromMicros(Math.min(sendMicros, Timing.toMicros(Cutovers.MAX_PREPARATION)));
+    }
+}
