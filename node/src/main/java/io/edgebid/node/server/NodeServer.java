@@ -1,5 +1,7 @@
 package io.edgebid.node.server;
 
+import java.nio.file.Files;
+import io.edgebid.node.state.StateService;
 import static java.util.Objects.requireNonNull;
 
 import io.edgebid.api.NodeInfo;
@@ -65,7 +67,7 @@ public final class NodeServer {
     /** The nodes to which the state store stays connected. */
     private static final int MAX_STATE_PEER_COUNT = 256;
 
-    private static final long STATE_STORE_BYTES = 16L << 30;
+    private static final long MAX_STATE_STORE_BYTES = 16L << 30;
 
     private final ResolvedConfig config;
     private final NodeId id;
@@ -292,8 +294,16 @@ public final class NodeServer {
                 stateLoop,
                 plugin.wrapNetwork(network, stateLoop),
                 ChunkFormat.STANDARD,
-                STATE_STORE_BYTES,
+                computeStateStoreBytes(),
                 new SecureRandom()::nextLong);
+    }
+
+    /** A store that filled the disk would stop the log too. */
+    private long computeStateStoreBytes() throws IOException {
+        Path directory = dataDirectory.getLogDirectory();
+        Path file = directory.resolve(StateService.CHUNK_FILE_NAME);
+        long usedBytes = Files.exists(file) ? Files.size(file) : 0;
+        return Math.min(MAX_STATE_STORE_BYTES, (Files.getFileStore(directory).getUsableSpace() + usedBytes) / 2);
     }
 
     private void labelLogLines() {
