@@ -432,6 +432,7 @@ final class RequestHandler {
         components.grantor.removeSite(siteId, components.origin);
         components.host.removeSite(siteId);
         components.statusRelay.removeOrigin(siteId);
+        components.workers.getCommands().removeStatesOfOrigin(siteId);
         return views.describeSite();
     }
 

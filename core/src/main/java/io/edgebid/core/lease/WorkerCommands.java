@@ -108,6 +108,12 @@ public final class WorkerCommands {
                         .setAwaitsTurn(true));
     }
 
+    /** A worker that misses this keeps its copies until the origin leaves the directory. */
+    public void removeStatesOfOrigin(String origin) {
+        sessionsByNode.forEach((node, session) -> context.sendToNode(
+                node, toFrame(session.incarnation, WorkerCommand.newBuilder().setRemovedSite(origin))));
+    }
+
     public void removeStateCopies(int node, List<StoredState> copies) {
         WorkerSession session = sessionsByNode.get(node);
         if (session != null) {

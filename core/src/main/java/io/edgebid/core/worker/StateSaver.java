@@ -240,7 +240,11 @@ final class StateSaver {
             return Checkpoints.NOT_STORED_ERROR_PREFIX + saveError;
         }
         Saved oldest = unreplicated.peekFirst();
-        if (key == null || oldest == null || states.getNowNanos() - oldest.savedNanos() <= Checkpoints.MAX_COPY_DELAY) {
+        // No crash can lose the work of an execution that has ended.
+        if (key == null
+                || ending
+                || oldest == null
+                || states.getNowNanos() - oldest.savedNanos() <= Checkpoints.MAX_COPY_DELAY) {
             return "";
         }
         StatePlan.Group first = plan.groups().getFirst();

@@ -14,10 +14,12 @@ import io.edgebid.core.state.StateStatus;
 import io.edgebid.core.state.StateStore;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
+import java.util.Set;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 
@@ -37,6 +39,9 @@ public final class TaskStateStore {
     private final SequencedMap<StateKey, Long> reportNanosByIdleKey = new LinkedHashMap<>();
 
     private final Map<String, List<String>> witnessesByOrigin = new HashMap<>();
+    /** The states of removed origins, until they are unused. An execution that starts from one takes it back. */
+    private final Set<StateKey> orphanedKeys = new HashSet<>();
+
     private ReplicaSelector selector;
 
     /** {@code secrets} must be unpredictable. {@code selectors} gives the current choice of replicas. */
@@ -83,6 +88,7 @@ public final class TaskStateStore {
 
     void addSaver(StateKey key, StateSaver saver) {
         savers.put(key, saver);
+        orphanedKeys.remove(key);
     }
 
     /** Completes the copies of a result that an earlier process of this node has left. */
@@ -112,6 +118,11 @@ public final class TaskStateStore {
                 });
             }
         }
+        if (!command.getRemovedSite().isEmpty()) {
+            statuses.keySet().stream()
+                    .filter(key -> key.getOrigin().equals(command.getRemovedSite()))
+                    .forEach(orphanedKeys::add);
+        }
         for (StoredState copy : command.getObsoleteCopiesList()) {
             StateStatus status = getStatus(copy.getKey());
             if (isUnused(copy.getKey(), status) && copy.getState().equals(status.newest())) {
@@ -138,7 +149,7 @@ public final class TaskStateStore {
         for (StateKey key : dueKeys) {
             reportNanosByIdleKey.putLast(key, nowNanos);
             StateReference newest = getStatus(key).newest();
-            if (newest == null) {
+            if (newest == null || orphanedKeys.contains(key)) {
                 store.removeState(key);
                 forgetState(key);
             } else {
@@ -180,6 +191,7 @@ public final class TaskStateStore {
 
     private void forgetState(StateKey key) {
         statuses.remove(key);
+        orphanedKeys.remove(key);
         savers.remove(key);
         reportNanosByIdleKey.remove(key);
     }

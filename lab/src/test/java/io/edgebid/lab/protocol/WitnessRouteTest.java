@@ -261,6 +261,20 @@ class WitnessRouteTest extends AbstractCheckpointTest {
     }
 
     @Test
+    void removalOfTheOriginEmptiesTheStoresOfAWitness() {
+        String witness = startTaskAndFindFirstWitness();
+        shutDownHostWithoutOrigin();
+        city.advanceMillis(10_000);
+        assertThat(city.listNodes(witness)).anyMatch(node -> measureStoreBytes(node) > 0);
+
+        city.callSite(witness, ClientRequest.newBuilder().setRemoveSiteId(ORIGIN));
+        city.advanceMillis(20_000);
+
+        assertThat(city.listNodes(witness))
+                .allSatisfy(node -> assertThat(measureStoreBytes(node)).isZero());
+    }
+
+    @Test
     void witnessThatRepliesButStoresNothingDoesNotKeepTheStateFromTheOthers() {
         String witness = startTaskAndFindFirstWitness();
         city.interceptFrames(isTo(witness).and(AbstractCheckpointTest::isChunk));

@@ -1,7 +1,5 @@
 package io.edgebid.node.server;
 
-import java.nio.file.Files;
-import io.edgebid.node.state.StateService;
 import static java.util.Objects.requireNonNull;
 
 import io.edgebid.api.NodeInfo;
@@ -23,18 +21,20 @@ import io.edgebid.node.metrics.NodeMetrics;
 import io.edgebid.node.platform.Network;
 import io.edgebid.node.platform.NodeObserver;
 import io.edgebid.node.platform.Platform;
-import io.edgebid.node.platform.StatePlatform;
 import io.edgebid.node.runtime.Node;
 import io.edgebid.node.runtime.NodeService;
 import io.edgebid.node.runtime.NodeSettings;
 import io.edgebid.node.runtime.NodeStatus;
 import io.edgebid.node.state.ChunkFormat;
+import io.edgebid.node.state.StatePlatform;
+import io.edgebid.node.state.StateService;
 import io.edgebid.node.transport.NettyEventLoop;
 import io.edgebid.node.transport.SystemdNotifier;
 import io.edgebid.node.transport.Transport;
 import io.netty.channel.Channel;
 import io.netty.handler.codec.http.HttpMethod;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.InstantSource;

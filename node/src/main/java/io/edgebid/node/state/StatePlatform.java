@@ -1,7 +1,7 @@
-package io.edgebid.node.platform;
+package io.edgebid.node.state;
 
 import io.edgebid.core.model.FrameSender;
-import io.edgebid.node.state.ChunkFormat;
+import io.edgebid.node.platform.EventLoop;
 import java.util.function.LongSupplier;
 
 /**
