@@ -4,7 +4,11 @@ import static io.edgebid.lab.simulation.CityFixture.createTask;
 import static io.edgebid.lab.simulation.CityFixture.hasMessage;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.edgebid.api.json.Json;
 import io.edgebid.core.model.Checkpoints;
+import io.edgebid.core.model.Directory;
+import io.edgebid.core.model.Site;
+import io.edgebid.core.model.SitePolicy;
 import io.edgebid.core.proto.RefusalReason;
 import io.edgebid.core.proto.SiteMessage;
 import io.edgebid.core.proto.TaskSpec;
@@ -16,6 +20,7 @@ import io.edgebid.lab.simulation.StateRecorder.RecordedExecution;
 import io.edgebid.node.executor.DeclaredWork;
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -49,6 +54,34 @@ class StoredStateTest extends AbstractCheckpointTest {
                 .allMatch(sent ->
                         sent.sender().index() == WORKER && sent.receiver().index() == WORKER);
         assertThat(countStateBytes(chunks)).isBetween((long) stateSize, stateSize * 11L / 10);
+        assertNoStateLost(TASK);
+    }
+
+    @Test
+    void stateLeavesItsSiteAtItsNodesShareOfTheCheckpointRate() {
+        SitePolicy policy = Json.parse(Json.toBytes(Map.of("checkpoint_rate_mbps", 16)), SitePolicy.class, "policy");
+        startCity(CityFixture.builder()
+                .addSite(createSiteWithOneWorker(ORIGIN, 1))
+                .addSite(createSiteWithOneWorker(HOST, 1)));
+        Directory directory = city.getSimulation().getDirectory();
+        Site origin = directory.getSite(ORIGIN);
+        Directory limited = new Directory(List.of(
+                new Site(ORIGIN, origin.district(), origin.uplinkMbps(), origin.machines(), policy),
+                directory.getSite(HOST)));
+        city.listNodes(ORIGIN).forEach(node -> node.replaceDirectory(limited));
+        city.advanceMillis(4000);
+        assertPlaced(city.submitTask(ORIGIN, createTask(TASK)), ORIGIN);
+        city.advanceMillis(6000);
+        FrameCapture chunks = city.recordFrames(sent -> isChunk(sent) && !sent.isLocal());
+
+        var _ = city.startOffload(ORIGIN, TASK);
+        chunks.awaitFrame();
+        city.advanceMillis(1000);
+
+        // Each of the four nodes has 4 Mbit/s.
+        assertThat(countStateBytes(chunks)).isBetween(400_000L, 600_000L);
+        city.advanceMillis(5000);
+        assertExecutionSites(TASK, ORIGIN, HOST);
         assertNoStateLost(TASK);
     }
 
