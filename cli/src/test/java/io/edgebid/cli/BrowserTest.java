@@ -140,7 +140,7 @@ class BrowserTest {
         browser.setViewportWidth(360);
         browser.openPage(directory.resolve("run/report.html").toUri());
         browser.waitForText("#answer-chart", "/s");
-        assertThat(browser.getText("#unanswered")).contains(ORIGIN, "Excused: a majority");
+        assertThat(browser.getText("#unanswered")).contains(ORIGIN, "Excused: too many of the site's voters");
         assertThat(browser.getText("#faults")).contains("kill machine 1 of " + ORIGIN, "5 s resume machine 2");
         assertThat(browser.findElement("#answer-chart .mark").getDomAttribute("d"))
                 .matches("(M[^M]+){3}");
