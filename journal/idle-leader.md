@@ -28,3 +28,16 @@ A host omits a status only after a grant that says that the origin agreed. A lea
 Both sides still visit each task once a second, but only to add a hash. A status with a failure, an error or an inline state is never omitted.
 
 We first took a task as unchanged if its worker's status was the same object. That saved little, since a heartbeat also lists some unchanged executions in turn.
+
+## Result
+
+The whole process of an idle leader, in % of a core over 7 s, in the [runs of one origin](one-limiter.md#one-origin-at-once). Its worker also runs a third of the site's tasks.
+
+| | 0.5.0 | Now | Target |
+|---|---|---|---|
+| 8,000 tasks at the origin | 9.0, 6.4, 7.9 | 7.0, 7.6, 6.6 | 3 |
+| After it has shed them: 5,060 to 6,952 elsewhere then, 6,512 to 7,260 now | 9.9, 8.0, 8.9 | 6.4, 6.9, 5.9 | 3 |
+
+**The target is missed, and the first row shows no gain beyond the noise.** These figures begin 3 s after a load and include the compiler's threads, so they may be too high. The two digests were not measured apart.
+In a profile of the first row with C1, the event loop spent about a third on the running times, a fifth on its worker's tick over all executions, and an eighth on the workers' leases, whose renewal visits each task.
+The next step is one running-time record for each machine, in place of one for each task.

@@ -60,3 +60,8 @@ Both in the simulator, with three processes a site, one run each.
 - **Origins whose load follows Zipf's law**, with submissions only: p99 336 ms, at 111% of the central reference's placements. Each of the slowest requests that we looked at has a limit of 20 or 35 ms,
   and is placed at its own origin after another task has moved away. It waits for that whole move. The reference refuses such requests.
 - **A city that is 97% full**, with three times as many requests as fit: 97.7% of the reference, p99 305 ms. The slowest compete for the last slots, in four to eight rounds. We did not find where the missing 2.3% go.
+
+## On real processes
+
+A leader that was stopped for 90 ms of every 100 had handed over within 1.5 s in three of three runs, where 0.5.0 kept it. No leader changed in 18 bursts of up to 15,000 moves, with idle cores around it.
+**The rule has false positives where leaders share saturated cores.** Their followers have little to do, and so look healthy: [3 to 9 offers](one-limiter.md#what-it-cost) at 8 sites on 2 cores. Its cost to `herding` on one host was not measured.

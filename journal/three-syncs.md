@@ -11,4 +11,4 @@ A move waits for four commits in sequence: the winner's hold, the origin's decis
 | Send the confirm during the decision's commit, and a permission to start after it | It is safe, if the winner stores "may have started". It needs a further reservation state and message, in every rule about a lost winner |
 
 The last is the one to build. It would gain one sync: about 4 ms of a wait of 140 on the hosts of the full-size runs, and 40 of 240 with syncs of 40 ms.
-The [pipelined log](pipelined-log.md) had already brought slow disks within their target, so the tail and the leader's processor time came first.
+The [pipelined log](pipelined-log.md) had already brought slow disks to about their target, so the tail and the leader's processor time came first.
