@@ -29,7 +29,22 @@ We expected a burst to use all 16 slots at once and then stand still, and so tri
 **The fifth sync** is not traced. The log commits in one sync under load (`AppendPipelineTest`). The leader releases its outputs in order, so we suspect that a step
 which writes nothing, such as an announcement, waits for other requests' commits.
 
-**These syncs were sleeps,** which overlap perfectly, as the requests of a network disk do. A local disk that merges its cache flushes gains less from the last change. No such slow disk was measured.
+**These syncs were sleeps,** which overlap perfectly, as the requests of a network disk do. A disk that serves them in turn loses by the last change.
+
+### A disk with a limit on operations
+
+Sites of five and six voters on virtual machines of 2 cores, each disk capped at 400 operations a second, with local submissions for 3 s. Each cell is the range of four runs, and the hosts' speeds vary by about 15%.
+
+| Syncs that may overlap | 8 clients: per second | 64 clients: per second; p50; p99, ms |
+|---|---|---|
+| Always 16 | 169 to 206 | 499 to 574; 101 to 117; 191 to 224 |
+| Always 1 | 210 to 279 | 771 to 810; 70 to 80; 139 to 170 |
+| Adaptive, trying a second one after each lone sync | 186 to 200 | 636 to 687; 81 to 94; 164 to 237 |
+| **Adaptive, trying it after every 16th** | 182 to 203 | 634 to 713; 87 to 93; 152 to 161 |
+
+`OverlapLimit` lowers the limit for each overlapping sync that takes 1.5 times as long as a lone one, and raises it for each other. That recovers about half of the loss, and keeps the gain on a disk that overlaps.
+The rest is not traced. The cap lets short bursts pass, which may look like overlap.
+
 
 ## Appends
 

@@ -20,9 +20,6 @@ final class WriteQueue {
     /** The oldest is dropped beyond this, like a lost message. */
     private static final int MAX_HELD_EFFECT_COUNT = 64;
 
-    /** Each blocks a thread. A follower with a disk like its leader's never has more. */
-    private static final int MAX_OVERLAPPING_SYNC_COUNT = ReplicatedLog.MAX_IN_FLIGHT_COUNT;
-
     interface Action {
         void run() throws IOException;
     }
@@ -81,6 +78,7 @@ final class WriteQueue {
     private final Deque<Write> startedWrites = new ArrayDeque<>();
 
     private final Deque<Write> waitingWrites = new ArrayDeque<>();
+    private final OverlapLimit overlapLimit = new OverlapLimit();
     private @Nullable Write barrier;
 
     WriteQueue(Disk disk, EventLoop loop) {
@@ -134,7 +132,7 @@ final class WriteQueue {
     }
 
     private boolean canOverlap() {
-        return startedWrites.size() < MAX_OVERLAPPING_SYNC_COUNT && startedWrites.getLast().orderedPart != null;
+        return startedWrites.size() < overlapLimit.getCount() && startedWrites.getLast().orderedPart != null;
     }
 
     private @Nullable Write findLastWrite() {
@@ -184,9 +182,13 @@ final class WriteQueue {
     private void startWrites() {
         while (!waitingWrites.isEmpty()
                 && (startedWrites.isEmpty() || (waitingWrites.getFirst().orderedPart != null && canOverlap()))) {
+            boolean overlapping = !startedWrites.isEmpty();
             Write write = takeWaitingWrite();
             loop.executeLogWrite(write.whole::tryOnce, () -> {
                 write.ended = true;
+                if (write.orderedPart != null) {
+                    overlapLimit.recordSync(loop.nanoTime() - write.startNanos, overlapping);
+                }
                 // In order, since the kernel reports a failed write to only one of the syncs that cover it.
                 while (!startedWrites.isEmpty() && startedWrites.getFirst().ended) {
                     finishFirstWrite();
