@@ -67,7 +67,7 @@ is in a rack with at least two voters fewer, the leader replaces a follower by i
 |---|---|
 | A large checkpoint was durable on two disks | On three of five or six: one more than may fail |
 | A shutdown took a majority of the listed voters for a quorum | It uses the group's quorum, which is larger while six are a voter short |
-| Each voter connected to every voter of each peer site: 9 connections for a pair of sites, which would be 36 | Each leader connects to every voter of the other site, which makes 11. One failover still waits for no handshake. Two groups of three keep their 9 |
+| Each voter connected to every voter of each peer site: 9 connections for a pair of sites, which would be 36 | Each leader connects to every voter of the other site, which makes 11. One failover still waits for no handshake. Two groups of three keep their 9. An idle connection that a change of leader has left is closed |
 | The laboratory's checker excused a site once two voters had failed | It needs three at a site of five or more, and no longer accepts a lease expiry beside two failures |
 
 A new test of three shutdowns, the last 250 ms late, found a race that three voters had too. A voter that was waiting to exit took a new leader's first notice as its permission, although that
@@ -80,3 +80,36 @@ What is lost is a site whose quorum fails while its machines stay up, as when th
 
 A rolling upgrade still needs a remnant. Members of release 0.5.0 that are cut off renew each other's leases, so a new leader that ignored the ledger's committee would run their tasks twice.
 `CommitteeRetirement` ends that committee, and a new node answers an old leader's announcements, without which that leader could never restart a crashed machine's tasks. Both can go with release 0.5.0 as a peer.
+
+## On machines of their own
+
+Two questions that one host cannot answer: does a site lose a placement when every machine really loses its unsynced writes, and what do five or six voters cost when none shares a processor or a disk?
+Ten virtual machines of 2 cores ran a site of ten in three racks, one of five and one of three, with 3 ms between any two.
+
+| Local submissions, range of four runs | One client: p50, ms | 16 clients: per second; p99, ms |
+|---|---|---|
+| 3 voters | 19.5 to 21.6 | 537 to 594; 53 to 68 |
+| 5 voters | 12.4 to 14.6 | 696 to 756; 40 to 65 |
+| 6 voters | 15.6 to 16.3 | 626 to 702; 48 to 55 |
+
+The sites had different hosts, and those differ by more than the sizes do: three voters cannot really be the slowest. Five and six shared their leader's host, and six took about 3 ms longer.
+That is no reason to give up a rack and a second machine after a power cut, so sites of six or more have no option for five. `metro` was not run with both sizes.
+
+Twice, under 30 clients, every machine lost its unsynced writes, and two voters stayed down. The first time a third had a log from before the load. The second time each disk was capped at 400 operations a second.
+All 2,959 acknowledged submissions and their cancels were there. The site served 3.1 and 1.3 s after its last node began to listen.
+
+## Faults on real processes
+
+34 processes in nine sites on 8 cores, ten of them in three racks at the site under test, with 390 to 550 stateful tasks. One run each, with no violation.
+
+| Fault | Release 0.5.0 | Now |
+|---|---|---|
+| The leader and another voter lose power | Down until an operator acts | No `unknown`, the slowest answer in 324 ms. Their 32 tasks ran again within 3.3 s, and no other stopped |
+| The leader's rack does | The same | No `unknown`, the slowest in 1,206 ms. Its 20 tasks ran again within 3.7 s, and no other stopped |
+| A power cut; two voters do not boot, and a third has an old log | The same, and the repair restarted 22 healthy tasks at other sites | It served 0.9 s after its nodes listened. No `continue` task at another site stopped |
+
+## Open
+
+- A voter that gets SIGTERM is replaced only after it has exited. Stopping three of six at once therefore stops the site, although standbys could take over first.
+- A site of exactly six with a dead machine does not grow from three voters, since a plan needs all of its nodes. It could grow to five.
+- `CommitteeRetirement` and `committee.proto` can go once release 0.5.0 is no longer a peer.

@@ -74,6 +74,10 @@ final class PeerLink {
         return preferredConnection != null || otherConnection != null;
     }
 
+    boolean hasSentSince(long timeNanos) {
+        return queueStartNanos > timeNanos;
+    }
+
     boolean hasQueuedFrames() {
         return !queue.isEmpty();
     }

@@ -28,6 +28,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.SequencedSet;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import javax.net.ssl.SSLEngine;
@@ -213,12 +214,34 @@ public final class Transport implements Network {
     @Override
     public void keepConnected(Collection<NodeId> nodes) {
         keptNodes = nodes;
+        Set<PeerLink> previous = dialScheduler.getKeptPeers();
         Stream<NodeId> siteNodes =
                 entries.keySet().stream().filter(id -> id.site().equals(self.site()));
         dialScheduler.setKeptPeers(Stream.concat(siteNodes, nodes.stream().filter(entries::containsKey))
                 .map(id -> findPeer(id, /* forBlobs= */ false))
                 .filter(Objects::nonNull)
                 .toList());
+        previous.stream()
+                .filter(peer -> !dialScheduler.getKeptPeers().contains(peer))
+                .forEach(this::closeIfUnused);
+    }
+
+    /**
+     * Otherwise each change of leader would add connections, until every voter had one to every other. A peer that still keeps
+     * this node dials again, and that connection stays.
+     */
+    private void closeIfUnused(PeerLink peer) {
+        long releaseNanos = loop.nanoTime();
+        loop.schedule(Timing.OUTAGE_TIMEOUT, () -> {
+            if (dialScheduler.getKeptPeers().contains(peer)) {
+                return;
+            }
+            if (peer.hasSentSince(releaseNanos)) {
+                closeIfUnused(peer);
+            } else {
+                peer.listConnections().stream().filter(Connection::isDialed).forEach(Connection::close);
+            }
+        });
     }
 
     /** Uses a new directory and new credentials, and closes only the connections that they would not admit. */

@@ -4,6 +4,7 @@ import static io.edgebid.node.transport.TestFrames.createEnvelope;
 import static io.edgebid.node.transport.TestFrames.createReplication;
 import static io.edgebid.node.transport.TestFrames.encodeMessage;
 import static io.edgebid.node.transport.TestNetwork.takeNext;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.edgebid.core.model.FrameLimits;
@@ -212,6 +213,30 @@ class TransportTest {
                     assertThat(accepted.getInputStream().read()).isEqualTo(TLS_HANDSHAKE_RECORD_TYPE);
                 }
             }
+        }
+    }
+
+    @Test
+    void closesAnIdleConnectionThatIsNoLongerKept() throws Exception {
+        TestNode b0 = network.startNode(B0);
+        a0.loop.execute(() -> a0.transport.keepConnected(List.of(B0)));
+        waitUntilConnected(b0, true);
+
+        a0.loop.execute(() -> a0.transport.keepConnected(List.of()));
+
+        waitUntilConnected(b0, false);
+        a0.sendFrame(B0, createEnvelope(1));
+        b0.expectFrame(A0, createEnvelope(1));
+    }
+
+    private static void waitUntilConnected(TestNode node, boolean expected) throws InterruptedException {
+        while (expected
+                != CompletableFuture.supplyAsync(
+                                () -> requireNonNull(node.transport.findPeer(A0, false))
+                                        .isConnected(),
+                                node.loop::execute)
+                        .join()) {
+            Thread.sleep(20);
         }
     }
 
