@@ -55,6 +55,8 @@ public final class Coverage implements SimulationListener {
         GROUP_RESIZED,
         FORCED_RECOVERY,
         RESTART_WITH_BARE_QUORUM,
+        RACK_FAILURE_TOLERATED,
+        RECOVERY_WITHOUT_ALL_VOTERS,
         MACHINE_REMOVED,
         LEASE_LAPSE_AT_NON_ORIGIN_HOST,
         TASK_RETURNED_TO_ORIGIN,

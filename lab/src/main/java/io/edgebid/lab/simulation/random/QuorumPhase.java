@@ -35,6 +35,7 @@ import java.util.random.RandomGenerator;
 final class QuorumPhase {
     private static final long SETTLING_TIMEOUT_NANOS = Timing.fromMillis(120_000);
     private static final long MAX_RESTART_US = 4_000_000;
+    private static final int RECOVERY_QUORUM = 4;
     private static final String TASK_PREFIX = "quorum-";
 
     private final SimulatedCity city;
@@ -74,9 +75,13 @@ final class QuorumPhase {
                 this::recoverByForce,
                 this::cutOffTwoVoters,
                 this::failMostNodes,
+                this::cutPowerOfSite,
                 this::splitRepeatedly,
                 this::removeNode);
         List<Supplier<List<String>>> steps = new ArrayList<>();
+        if (site.machines().getFirst().rack() != null) {
+            steps.addAll(List.of(this::waitUntilWhole, this::submitTasks, this::failRack));
+        }
         for (int remainingCount = random.nextInt(1, 4); remainingCount > 0; remainingCount--) {
             steps.addAll(List.of(this::waitUntilWhole, this::submitTasks, drawElement(random, rounds)));
         }
@@ -154,6 +159,43 @@ final class QuorumPhase {
                 .map(lost ->
                         "restart_overdue: %s had not restarted 4 s after the fault at %d us".formatted(lost, startUs))
                 .toList();
+    }
+
+    /** Any rack, if the site says that it tolerates that. */
+    private List<String> failRack() {
+        if (reader.getSite(site.id()).getRackTolerance() == 0) {
+            return List.of();
+        }
+        String rack = site.getFailureDomain(drawElement(random, nodes).getId().index());
+        List<SimulatedNode> failed = nodes.stream()
+                .filter(node -> site.getFailureDomain(node.getId().index()).equals(rack))
+                .toList();
+        coverage.recordIf(failed.size() > 1, Coverage.Situation.RACK_FAILURE_TOLERATED);
+        return findInterruptions(failed, () -> {
+            failed.forEach(node -> processes.stopNode(node, SimulatedNode::cutPower, Timing.fromMillis(12_000)));
+            advanceMillis(12_000);
+        });
+    }
+
+    /** All but four voters stay down for long. One of the four may have lost its disk. */
+    private List<String> cutPowerOfSite() {
+        List<SimulatedNode> dead = drawVoters(getSize().getVoterCount() - RECOVERY_QUORUM);
+        for (SimulatedNode node : nodes) {
+            processes.stopNode(
+                    node,
+                    SimulatedNode::cutPower,
+                    Timing.fromMillis(dead.contains(node) ? 15_000 : random.nextInt(1, 4000)));
+        }
+        advanceMillis(4000 + 5000);
+        boolean recovered = city.findLeader(site.id()).isPresent();
+        coverage.recordIf(recovered, Coverage.Situation.RECOVERY_WITHOUT_ALL_VOTERS);
+        advanceMillis(6000);
+        return recovered
+                ? List.of()
+                : List.of("recovery_overdue: site %s had no leader 5 s after all nodes but %s had started"
+                        .formatted(
+                                site.id(),
+                                dead.stream().map(SimulatedNode::getId).toList()));
     }
 
     /** Tasks may stop, but never overlap: overlapping splits, with restarts and new terms between them. */

@@ -43,9 +43,12 @@ record RandomHardware(RandomGenerator random) {
     private CitySite extendSite(CitySite site) {
         MachineGroup machines = site.machines().getFirst();
         int rackCount = random.nextInt(1, 5);
+        // A site survives any rack only if they are about equal.
+        boolean balanced = rackCount > 2 && random.nextBoolean();
         Double prefillTokensPerS = random.nextBoolean() ? Math.rint(drawLogUniform(random, 2000, 30_000)) : null;
         List<MachineGroup> groups = IntStream.range(0, machines.count())
-                .mapToObj(_ -> machines.copyAs(1, "rack-" + random.nextInt(rackCount), prefillTokensPerS))
+                .mapToObj(index -> machines.copyAs(
+                        1, "rack-" + (balanced ? index % rackCount : random.nextInt(rackCount)), prefillTokensPerS))
                 .toList();
         double syncMs = drawLogUniform(random, 0.5, 8);
         DiskSpec disk = new DiskSpec(syncMs, syncMs * random.nextDouble(1, 4), drawLogUniform(random, 50, 1000));
