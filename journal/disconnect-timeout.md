@@ -39,3 +39,19 @@ A lease's witnesses are reconsidered every 10 s, which also repairs those of rel
 
 A site counts as flapping for a minute after it left a request unanswered for 1 s and sent nothing for 2 s. An overloaded site still sends something. A cut of the origin itself counts against nobody.
 The first version took any second without an envelope for such a cut, which an idle city of three sites always has.
+
+## A delay on every path
+
+We first blamed the estimate, whose window outlasts a delay, and capped it by the latest two probes. On real processes 49 tasks still moved to another host.
+Their searches had begun in the delay's last second, and found a winner just after its end. Refusing such an award if the source is within the limit again was not enough either, since the source's next probe can be 2 s away.
+It is now also refused for 3 s after the winner's own link has recovered. `BadBackhaulTest` has the case.
+
+## Results
+
+The city of the first table, on 8 cores. One run each, with no violation.
+
+| Fault | Result |
+|---|---|
+| Three cuts of 3 s and one of 5 s, with a timeout of 5 s | None of about 120 remote tasks stopped |
+| A district loses its backhaul | Other origins' 15 chats there ran nowhere for under 1 s each. Three whose origin was cut off too waited for it |
+| A full origin is cut off | Its own tasks had 159 of its 160 slots after 5 s. The 16 that still waited had no room |

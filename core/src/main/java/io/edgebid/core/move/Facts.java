@@ -66,6 +66,9 @@ public interface Facts {
     /** Returns a value that the mean round trip is very unlikely to be under. */
     long getMinRttNanos(String site);
 
+    /** Returns whether a delay on the link has ended so recently that other links may not have been probed since. */
+    boolean hasLinkJustRecovered(String site);
+
     /** Returns whether a round trip that began at or after {@code sinceNanos} puts the winner within its latency limit. */
     boolean isVerifiedWithinLimit(Allocation winner, long sinceNanos);
 

@@ -430,7 +430,12 @@ public final class TaskReconciler {
                 || (mustPrepare(won, winner) && !preparable)
                 || (current != null && !getPreconditions().isStable(/* preparing= */ true))
                 || (current != null && won.request() == null && facts.getMachineState(current) != MachineState.LIVE);
-        return busy ? RefusalReason.REFUSAL_REASON_TASK_BUSY : null;
+        // During a delay on every path, a search finds a site only once that delay has ended.
+        boolean recovered = won.goal().cause() == MoveCause.MOVE_CAUSE_LATENCY
+                && current != null
+                && (facts.hasLinkJustRecovered(winner.getSite())
+                        || !getPreconditions().exceedsLatencyLimit(current.getSite(), won.spec()));
+        return busy || recovered ? RefusalReason.REFUSAL_REASON_TASK_BUSY : null;
     }
 
     /** A version that has failed to prepare starts unprepared only if a client asks, or the stable one lacks room. */

@@ -124,6 +124,12 @@ record OriginFacts(
     }
 
     @Override
+    public boolean hasLinkJustRecovered(String site) {
+        return !context.isLocal(site)
+                && context.getAge(peers.getPeer(site).getRtt().getRecoveryNanos()) < Timing.OUTAGE_TIMEOUT;
+    }
+
+    @Override
     public long getMinRttNanos(String site) {
         return context.isLocal(site) ? 0 : peers.getPeer(site).getRtt().getLowerBoundNanos();
     }

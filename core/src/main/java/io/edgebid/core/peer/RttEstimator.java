@@ -46,6 +46,7 @@ public final class RttEstimator {
     private long median;
     private long lowerBound;
     private long probeMedian;
+    private long recoveryNanos = Timing.NEVER;
     private long upperBound = Long.MAX_VALUE;
 
     public boolean isMeasured() {
@@ -72,6 +73,11 @@ public final class RttEstimator {
      */
     public long getLowerBoundNanos() {
         return Math.min(median, lowerBound);
+    }
+
+    /** Returns when the link last turned out to be over twice as fast as its window, or a series of outliers, said. */
+    public long getRecoveryNanos() {
+        return recoveryNanos;
     }
 
     /** Returns a value that the mean is very unlikely to exceed; {@code Long.MAX_VALUE} until the link is measured. */
@@ -154,6 +160,9 @@ public final class RttEstimator {
                 addOutlier(rttNanos);
             }
             return;
+        }
+        if (rttNanos < (outliers.size() > 2 ? outliers.getLast() : median) / 2) {
+            recoveryNanos = startNanos;
         }
         outliers.clear();
         if (isMeasured() && rttNanos < median - tolerance) {

@@ -590,6 +590,11 @@ class TaskReconcilerTest {
         }
 
         @Override
+        public boolean hasLinkJustRecovered(String site) {
+            return false;
+        }
+
+        @Override
         public long getMinRttNanos(String site) {
             return site.equals(HOST) && hasFault(Fault.HOST_TOO_FAR) ? Timing.REQUEST_TIMEOUT : 0;
         }

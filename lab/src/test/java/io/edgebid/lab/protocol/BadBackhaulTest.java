@@ -136,10 +136,11 @@ class BadBackhaulTest extends AbstractProtocolTest {
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {2000, 4000, 5000, 6000, 7000, 8000, 9000, 10_000, 20_000})
+    @ValueSource(ints = {4000, 7000, 7700, 8400, 9100, 20_000})
     void delayOnEveryPathMovesNoTaskToAnotherHost(int durationMillis) {
         startDistricts(1);
         createIds("own", 12).forEach(id -> placeAt("s0", createTask(id), "s0"));
+        OTHER_SITES.forEach(host -> placeAt("s0", createTask("loose-" + host).setLatencyLimitMs(150), host));
         OTHER_SITES.forEach(host -> placeAt("s0", createTask("at-" + host).setLatencyLimitMs(50), host));
         city.advanceMillis(5000);
 
@@ -151,6 +152,7 @@ class BadBackhaulTest extends AbstractProtocolTest {
         OTHER_SITES.forEach(host -> assertThat(city.listExecutions("at-" + host))
                 .map(Execution::site)
                 .containsExactly(host));
+        OTHER_SITES.forEach(host -> assertExecutionSites("loose-" + host, host));
     }
 
     private void startDistricts(int seed) {
