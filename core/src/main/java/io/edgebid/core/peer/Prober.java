@@ -184,13 +184,14 @@ public final class Prober {
         context.sendImmediately(site, SiteMessage.newBuilder().setProbeReply(reply));
     }
 
-    /** Returns whether every candidate is measured, optionally ignoring those that do not reply. */
-    public boolean arePeersMeasured(boolean ignoreSilent) {
+    /** Once {@code timedOut}, a peer may be silent or its estimate still wide: noisy links may never all converge at once. */
+    public boolean arePeersMeasured(boolean timedOut) {
         if (peers.isSurveyRequired() && peers.getCandidates().isEmpty()) {
             return false;
         }
         return peers.getCandidates().stream()
-                .allMatch(peer -> peer.getRtt().hasConverged() || (ignoreSilent && peers.isSilent(peer)));
+                .allMatch(peer -> peer.getRtt().hasConverged()
+                        || (timedOut && (peers.isSilent(peer) || peer.getRtt().isMeasured())));
     }
 
     private boolean isReportDue(Peer peer) {
