@@ -27,7 +27,7 @@ That leaves two parties that can forget a long grant:
 - **A restored origin,** whose backup may predate the setting. Every site's ledger has the highest value of any site in its directory, and lowers it only after ten minutes. Replies to the restored site carry it.
   If that site reaches no other, it relies on its own files, as it does for the list of sites.
 
-The value belongs to a site. One for each task would need a lease id for each value, since an origin ends all of a host's tasks with one revocation.
+The value belongs to a site. One for each task would need a lease id for each value, since an origin ends all of a host's tasks with one revocation. That is the next step.
 
 ## Witnesses
 
@@ -44,7 +44,7 @@ The first version took any second without an envelope for such a cut, which an i
 
 We first blamed the estimate, whose window outlasts a delay, and capped it by the latest two probes. On real processes 49 tasks still moved to another host.
 Their searches had begun in the delay's last second, and found a winner just after its end. Refusing such an award if the source is within the limit again was not enough either, since the source's next probe can be 2 s away.
-It is now also refused for 3 s after the winner's own link has recovered. `BadBackhaulTest` has the case.
+It is now also refused for 3 s after the winner's own link has recovered. `BadBackhaulTest` has the case, which has not been repeated on real processes since.
 
 ## Results
 

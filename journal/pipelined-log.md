@@ -42,7 +42,7 @@ Sites of five and six voters on virtual machines of 2 cores, each disk capped at
 | Adaptive, trying a second one after each lone sync | 186 to 200 | 636 to 687; 81 to 94; 164 to 237 |
 | **Adaptive, trying it after every 16th** | 182 to 203 | 634 to 713; 87 to 93; 152 to 161 |
 
-`OverlapLimit` lowers the limit for each overlapping sync that takes 1.5 times as long as a lone one, and raises it for each other. That recovers about half of the loss, and keeps the gain on a disk that overlaps.
+`OverlapLimit` lowers the limit for each overlapping sync that takes 1.5 times as long as a lone one, and raises it for each other. That recovers about half of the loss. That it keeps the gain on a disk that overlaps is tested only on virtual time: the first table predates it, and should be measured again.
 The rest is not traced. The cap lets short bursts pass, which may look like overlap.
 
 
@@ -73,3 +73,7 @@ Syncs finish in order for the log, although a later one covers the earlier write
 The reverse remains: the later sync can take the error, and the earlier one succeed. The node then acknowledges one entry that it lacks, and stops at the error. That is the one stale disk which a site tolerates.
 
 Three slow syncs in a row end a leadership. One stall now delays every sync that overlaps it, so only a sync that began after the last counted one ended counts again.
+
+## Open
+
+A request still passes four syncs. The fourth, the stored answer, can leave the path only once a new leader derives the identical answer from the task's row.

@@ -92,7 +92,7 @@ Ten virtual machines of 2 cores ran a site of ten in three racks, one of five an
 | 5 voters | 12.4 to 14.6 | 696 to 756; 40 to 65 |
 | 6 voters | 15.6 to 16.3 | 626 to 702; 48 to 55 |
 
-The sites had different hosts, and those differ by more than the sizes do: three voters cannot really be the slowest. Five and six shared their leader's host, and six took about 3 ms longer.
+The sites had different hosts, and those differ by more than the sizes do: three voters cannot really be the slowest. Six took about 3 ms longer than five, which may be the hosts too.
 That is no reason to give up a rack and a second machine after a power cut, so sites of six or more have no option for five. `metro` was not run with both sizes.
 
 Twice, under 30 clients, every machine lost its unsynced writes, and two voters stayed down. The first time a third had a log from before the load. The second time each disk was capped at 400 operations a second.
