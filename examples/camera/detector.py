@@ -52,5 +52,6 @@ class ControlHandler(BaseHTTPRequestHandler):
         cameras.pop(self.path, None)
 
 
-time.sleep(5)  # Stands in for loading weights.
-ThreadingHTTPServer(("127.0.0.1", int(sys.argv[1])), ControlHandler).serve_forever()
+if __name__ == "__main__":
+    time.sleep(5)  # Stands in for loading weights.
+    ThreadingHTTPServer(("127.0.0.1", int(sys.argv[1])), ControlHandler).serve_forever()
