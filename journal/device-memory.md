@@ -27,3 +27,5 @@ Halving the suspects at each crash needs no guess, but costs a healthy task 3 re
 A wrong guess costs the others one more restart.
 
 Keeping every failing task apart was rejected: each offline camera would load another copy of the weights.
+
+With the rule, the same load restarted 8 of the 24 healthy tasks, once each, in one run.

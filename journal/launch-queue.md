@@ -33,3 +33,22 @@ The cost: if n tasks of a model hang together on one node, all but the first fai
 A task's wait now begins again with each answer to another task (`AnswerTimer`). That covers `prepare` and `start` too.
 Counting only earlier requests would fail for a server whose threads take a lock in any order. Counting all would never kill a busy server that ignores one stop.
 So those count that were made before the task's first timeout.
+
+## The shed, and its next step
+
+With the queue, the shed kills nothing. But all 600 commands stop at once, and then wait for their launch.
+
+| 600 commands, 6 nodes on 8 cores, two launches at a time on each | Gap p50; p99, ms | All moved |
+|---|---|---|
+| The queue, one run | 3,125; 6,901 | About 8 s |
+| A prototype that waits before the stop, three runs | 30; 92, and 23; 68, and 31; 118 | About 8, 6.3 and 7.0 s |
+
+Other tests used the host's other cores. `cluster up` gives each JVM two processors, and so two permits. That probably sets the total of about 95 moves a second, since the cores were half idle.
+
+The prototype is not merged. It changes an answer that `tools/promise-check` requires: a move of a one-task command can then be `preparing` without a slow stop. It has three parts:
+
+1. `ProcessExecutor.prepare` returns a preparation for a command too. That waits in the launch queue, below the priority of every start, and builds the sandbox without releasing its command.
+2. The start takes that sandbox if its `TaskConfig` and its watchdog are unchanged, and otherwise builds another, as for a command with `{fencing_token}`. A failed build is no failure of the preparation.
+3. A worker reports its number of permits. `RestoreQueues.estimateReadiness` requires a preparation only if the machine has more tasks that are not ready than that, so a single move keeps its quick path.
+
+The checker must then accept `preparing` where the record shows as many other tasks on the winner's machine that were not ready. A script that waits for `ready` must also wait for the stop, or it counts the tasks that still work at their source.

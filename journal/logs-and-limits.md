@@ -23,4 +23,4 @@ So a server can keep more than the ledger commits, until it is unloaded.
 
 The tmpfs was sized from the first task, so a camera of 512 MiB crashed the server of one of 16 MiB. A thread of the watchdog now remounts it before each `prepare` and `start` that needs more.
 
-The development host has the controllers only in version 1. `tools/test/cgroup-vm` runs `ProcessLimitsTest` on Debian's kernel 6.1 under QEMU. It has not run under systemd.
+The development host has the controllers only in version 1. `tools/test/cgroup-vm` runs `ProcessLimitsTest` on Debian's kernel 6.1 under QEMU, where it passes. It has not run under systemd, and no test measures the processor shares.

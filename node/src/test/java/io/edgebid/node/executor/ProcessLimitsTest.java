@@ -7,6 +7,7 @@ import io.edgebid.core.proto.Assignment;
 import io.edgebid.core.proto.ExecutionPhase;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -17,6 +18,8 @@ class ProcessLimitsTest extends ModelServerFixture {
     @Test
     void storageOfAServerGrowsWithItsTasks() throws Exception {
         model.put("server", Map.of("max_tasks", 3, "weights_mib", 32));
+        // Before Linux 6.3, a root node cannot give its tasks the rights of an owner in a tmpfs.
+        Files.setPosixFilePermissions(getFile(""), PosixFilePermissions.fromString("rwxrwxrwx"));
         startWorker();
         startTask("fill 8", 16).waitUntilReady();
 

@@ -62,7 +62,7 @@ public final class CommandProcess {
     private volatile @Nullable ControlSocket socket;
     private volatile ProcessLimits limits;
     private volatile Cgroups.@Nullable Group cgroup;
-    private boolean exceededMemory;
+    private String memoryKill = "";
 
     /** No method is called on the event loop, except {@link #onKilled} for a command that never ran. */
     public interface Listener extends ProcessOutput.ReportHandler {
@@ -198,11 +198,7 @@ public final class CommandProcess {
         try {
             int status = runCommand(listener, permit);
             String lastLine = stopRequest.isDone() ? "" : output.getLastLine();
-            return (exceededMemory
-                            ? "the command was killed, since it exceeded its memory of %d MiB"
-                                    .formatted(limits.getEnforcedMemoryMib())
-                            : health.getFailure().getNow(context.monitor().describeExit(status)))
-                    + (lastLine.isEmpty() ? "" : ProcessText.LAST_LINE_PREFIX + lastLine);
+            return describeEnd(status) + (lastLine.isEmpty() ? "" : ProcessText.LAST_LINE_PREFIX + lastLine);
         } catch (IOException | OutOfMemoryError e) {
             return abortLaunch(listener, e);
         } catch (InterruptedException e) {
@@ -255,9 +251,16 @@ public final class CommandProcess {
         return status;
     }
 
+    /** Only without a cgroup must it guess from the machine's count of OOM kills. */
+    private String describeEnd(int status) {
+        String exit =
+                cgroup == null ? context.monitor().describeExit(status) : "the command exited with status " + status;
+        return memoryKill.isEmpty() ? health.getFailure().getNow(exit) : memoryKill;
+    }
+
     private void removeCgroup() {
         try (Cgroups.Group group = cgroup) {
-            exceededMemory = group != null && group.hasExceededMemory();
+            memoryKill = group == null ? "" : group.describeMemoryKill(limits);
         } catch (IOException e) {
             output.logLine("cannot read the events of its cgroup: " + e.getMessage());
         }

@@ -130,10 +130,16 @@ public final class Cgroups {
                     Math.clamp(WEIGHT_PER_SLOT * limits.slotCount(), WEIGHT_PER_SLOT, MAX_WEIGHT));
         }
 
-        /** Returns whether the kernel has killed it at its own limit, and not at that of the machine. */
-        public boolean hasExceededMemory() throws IOException {
+        /** Returns why the kernel has killed it for memory, or an empty text if it has not. */
+        public String describeMemoryKill(ProcessLimits limits) throws IOException {
             List<String> events = Files.readAllLines(directory.resolve("memory.events"));
-            return !events.contains("oom 0") && !events.contains("oom_kill 0");
+            if (events.contains("oom_kill 0")) {
+                return "";
+            }
+            return events.contains("oom 0")
+                    ? "the command was killed, since the machine or the node's cgroup is out of memory"
+                    : "the command was killed, since it exceeded its memory of %d MiB"
+                            .formatted(limits.getEnforcedMemoryMib());
         }
 
         @Override
