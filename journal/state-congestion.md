@@ -75,4 +75,4 @@ Single runs on 4 or 8 cores of a shared 32-core host, with the installed JVM opt
 
 ## What it does not fix
 
-The 9 s deadline still stops tasks whose states are queued, and a prepared move still sends a whole state twice. Both need transfers of changes only.
+The 9 s deadline still stops tasks whose states are queued, and a prepared move still sends a whole state twice. Both need transfers of changes only, which [the state store](state-store.md) has.

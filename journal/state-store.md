@@ -21,6 +21,29 @@ Workers choose the replicas, copy the states and fetch them. [The manual](../doc
 | A backup | The node fetches its site's states, and pins their slots while the command copies the file | A standing copy on each voter, which is the load that the store removes |
 | An upgrade | The old route, for as long as a site knows a node of release 0.5.0 | Translating at each border, which keeps most of the old route too, and adds to it |
 
+## Measurements
+
+`tools/measure/write-state-bursts` writes the scenarios: one origin and three hosts of three machines each, 12 ms apart, with distinct random states. Every task is offloaded at once.
+These are **single runs** of 12 real nodes with `--idle-s 8 --jvm-option=-Xmx1g`, on 8 cores of a saturated 32-core host, at the lowest scheduling priority. None had a violation or a forced cutover.
+Release 0.5.0 was not measured again beside them.
+
+| Scenario | Gap p50; p99, ms | All sources released; bytes ÷ bandwidth, s | Bytes per byte moved: between sites; written | Simulated gap p99, ms |
+|---|---|---|---|---|
+| `fast`: 150 of 1 MiB, 10 Gbit/s | 27; 46 | 1.3 (a model's load); 0.13 | 1.07; 1.4 | 25 |
+| `fast-rewritten`: the same, changing wholly | 34; 84 | 1.7; 0.13 | 1.38; 4.8 | 44 |
+| `narrow`: 100 Mbit/s | 32; 104 | 14.7; 12.6 | 1.19; 4.1 | 36 |
+| `congested`: 50 over 20 Mbit/s, declared as 1,000 | 52; 102 | 24.0; 21.0 | 1.36; 5.1 | 101 |
+| `slot`: 512 MiB, 1 Gbit/s | 18; 18 | 5.7; 4.3 | 1.00; 1.0 | 7 |
+| `trackers`: 150 of 15 MiB, `--idle-s 25` | 61; 245 | 32.7; 1.9 | 1.39; 5.3 | Not run |
+| `trackers` with `--idle-s 8` | 2,387; 7,490 | 5.9; 1.9 | 1.05; 3.7 | Not run |
+
+- The bytes are all that the nodes sent and wrote during the burst. So a long run also counts periodic copies, and a short one lacks the winners' replicas.
+- `slot` reached 76% of its link's rate from the request to the release, and 94% in the simulator. Its task is simulated, and its heap was not sampled.
+- In `trackers`, the host was 99% busy. It needs a run on quiet cores.
+- In its shorter run, most tasks stopped before 15 MiB could have arrived. The likely cause is that their first states had no second copy yet, so no ledger named them, and nothing was copied ahead.
+- The simulated runs had slightly different declared uplinks and slot counts. With wholly changing states over 100 Mbit/s, the 95 or so tasks that had their turn had gaps of up to 1.6 s.
+  The others were stopped together at their deadline, and waited for up to 11 s. That city declared 100 times its bandwidth, so the deadline was 16 s. `narrow-rewritten` declares the true one, and has not been run.
+
 ## Wrong guesses
 
 - **One witness is enough for a final state.** It may be the one that the origin cannot reach, and no later state follows. A final state goes to all of them.
@@ -31,5 +54,13 @@ Workers choose the replicas, copy the states and fetch them. [The manual](../doc
 
 - **Delete the blob route** once release 0.5.0 is no longer a peer: `node/blob` but for reading old files, `CheckpointGate`, `BlobReplicator`, `FallbackStates`, `LostBlobs`, `StateFetches`, and the tests marked `@BlobRoute`.
   It is also what a state of up to 1 MiB takes when its own node's store is full or frozen, so that needs another answer first.
+- **A power cut just after a stop costs 60 s.** The replicas lose the final state that they have not synced, and the start waits for the source's machine if that stays down.
+  `Fetch.computeTimeoutNanos` should wait only 3 s once a holder offers a state that is at most 10 s older, which is all that a crash promises.
+- **A state that changes wholly crosses the link twice**: once for the preparation, and once after the stop. The source knows that (`ChangeMeter`), and should say so in its offer. The winner can then skip the first copy, unless its restore needs one.
+  The machines of a site also take their turns independently, so such gaps grow with their number.
+- **A task whose first large state has no second copy yet is moved unprepared.** Its status should tell the origin that one is coming.
+- A node whose file system blocks writes cannot start a task with a large state, and nothing moves that task on.
+- The simulator keeps every byte of every copy. `ChunkFormat` can scale states down, as the store's own tests do, but the simulated network and disks do not charge for the nominal size yet.
+- The node's warm-up does not run the store.
 - The copies of a task that runs nowhere are not repaired once its last node has restarted.
 - A winner at the origin fetches from the source, although its own site has nearly all of the state.
