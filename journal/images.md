@@ -31,8 +31,16 @@ A version turns current only once the machines have it. Otherwise each `PUT` wou
 
 Each node stores its site's catalog. Without that, a restarted node would report no models, and its leader would send its tasks away.
 
+## Measured
+
+The camera example's image, with a layer of 64 MiB, went to sites of five and three machines on one host. The registry sent that layer twice, and `model apply` took 8.4 s and 6.9 s in two runs.
+A tracker's state of 4 MiB kept its checksum through an offload and a return, with 55 and 45 ms between the lines of its stop and its start.
+The tests of containers pass as root and in a user namespace, on a kernel newer than Debian 12's.
+
 ## Open
 
+- No image of 1 GiB was timed, nor its effect on leases. Its chunks pass through the event loops, so measure that first.
+- A file of weights in a layer is stored twice, packed and unpacked. An artifact is stored once.
 - Every machine that trusts a source fetches every model from it. A selector by device type would save disk.
 - An image's layers cannot be zstd, which Debian 12's `umoci` lacks.
 - `warm_models` must name a version.

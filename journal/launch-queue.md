@@ -52,3 +52,10 @@ The prototype is not merged. It changes an answer that `tools/promise-check` req
 3. A worker reports its number of permits. `RestoreQueues.estimateReadiness` requires a preparation only if the machine has more tasks that are not ready than that, so a single move keeps its quick path.
 
 The checker must then accept `preparing` where the record shows as many other tasks on the winner's machine that were not ready. A script that waits for `ready` must also wait for the stop, or it counts the tasks that still work at their source.
+
+## Readiness at another site
+
+A command that reports `ready` 0.3 s after its start is shown so after 4 to 9 ms at its origin, and after 640 to 758 ms from a site 4 ms away (ten tasks each, on a busy host). The aim is one round trip.
+
+`StatusReporter.isUrgent` leaves a guest's first readiness to the next lease renewal, which saves a message for each task. The next step is to send it at once from a machine that runs processes,
+where a launch costs far more than that message. It has not been tried.
