@@ -10,9 +10,10 @@ import node_checks
 from city import RESOURCES, City
 from policy_checks import check_admissions
 from records import (ANSWER_DEADLINE_US, SECOND_US, STEP_PERIOD_US, build_executions, compute_percentiles,
-                     group_by, read_directory, read_json_lines)
+                     count_tolerated_failures, count_voters, group_by, read_directory, read_json_lines)
 
 PROCESS_FAULTS = ("kill", "pause", "resume", "restart", "isolate")
+SLOW_FAULTS = ("slow_disk", "slow_processor")
 LINK_FAULTS = ("partition", "heal", "set_link")
 UNDONE_BY = {"kill": "restart", "pause": "resume", "isolate": "heal", "partition": "heal"}
 BACKGROUND_CAUSES = ("watermark", "return", "drain")
@@ -115,14 +116,21 @@ class BenchChecker:
                     if line["op"] == UNDONE_BY[fault["op"]] and line["applied_us"] >= fault["applied_us"]
                     and (line["op"] == "heal" or line["site"] == fault["site"] and machine in line["machines"])), default=math.inf)
 
+    def _count_processes(self, site):
+        """A run has one limit on the processes of a site, which its report shows only in their total."""
+        machines, total_count = self.record.city.machines, self.record.report["process_count"]
+        return next((min(limit, len(machines[site])) for limit in range(3, len(machines[site]))
+                     if sum(min(limit, len(other)) for other in machines.values()) >= total_count), len(machines[site]))
+
     def _list_quorum_outages(self, site):
-        """Yields the intervals in which two voters were missing. A killed voter rejoins only through a quorum, or with all others."""
-        changes = []
+        """Yields the intervals in which too many voters were missing. A killed voter rejoins only through a quorum, or with others."""
+        changes, process_count = [], self._count_processes(site)
         for fault in self.faults:
             if fault.get("site") != site or not fault["was_voter"]:
                 continue
-            # A process is named by its lowest machine, and the first three are the initial voters.
-            for voter in sorted(fault["machines"])[:3 if fault["machine"] == "all" else 1]:
+            # A process is named by its lowest machine, and the first ones are the initial voters.
+            machines = sorted(fault["machines"])[:count_voters(process_count) if fault.get("machine") == "all" else 1]
+            for voter in fault["voters"] if "rack" in fault else machines:
                 end_us = self._find_repair_us(fault, voter)
                 if fault["op"] == "kill":
                     end_us = min([end_us + MAX_STARTUP_US,
@@ -133,7 +141,7 @@ class BenchChecker:
             fault_counts[voter] += increment
             killed_voters |= {voter} if is_kill else set()
             down_voters = {*+fault_counts}
-            if down_voters and len(down_voters | killed_voters) > 1:
+            if down_voters and len(down_voters | killed_voters) > count_tolerated_failures(process_count):
                 yield start_us, end_us
             else:
                 killed_voters &= down_voters
@@ -149,7 +157,7 @@ class BenchChecker:
             if not self.require(any(event.items() <= line.items() for line in lines), "format.history_event", event):
                 break
         for line in self.record.history:
-            expected = FAULT_KEYS if line["op"] in PROCESS_FAULTS + LINK_FAULTS else REQUEST_KEYS
+            expected = FAULT_KEYS if line["op"] in PROCESS_FAULTS + SLOW_FAULTS + LINK_FAULTS else REQUEST_KEYS
             self.require(expected <= line.keys(), "format.history_keys", f"missing {expected - line.keys()}", line)
         origins_us = [line["scheduled_us"] - line["at_ms"] * 1000 for line in self.record.history if "at_ms" in line]
         self.require(max(origins_us) - min(origins_us) <= 1, "format.scheduled_us", min(origins_us), max(origins_us))
@@ -192,13 +200,14 @@ class BenchChecker:
                          "P3.not_started_without_fault", line)
 
     def _can_serve_at_once(self, line):
-        """Returns whether the task is a simulated camera, which has no state, and its winner had loaded its model.
+        """Returns whether the task is a simulated camera without a state, and its winner had loaded its model.
 
         The record shows neither a model's device nor the unload by a crash.
         """
         task, host, machine = self.tasks[line["task"]], line["host"], line["host_machine"]
         events = [event for event in self.model_lines[host, machine, task["model"]] if event["time_us"] <= line["answered_us"]]
-        return (self.record.has_simulated_tasks and task["kind"] == "camera" and not self.record.city.machines[host][machine].get("devices")
+        return (self.record.has_simulated_tasks and task["kind"] == "camera" and not task.get("state_bytes")
+                and not self.record.city.machines[host][machine].get("devices")
                 and events and events[-1]["event"] == "model_loaded" and events[-1]["time_us"] <= line["scheduled_us"] - MODEL_REPORT_US
                 and not any(fault["op"] == "kill" and machine in fault["machines"]
                             for fault in self._describe_faults(events[-1]["time_us"], line["answered_us"], [host])))

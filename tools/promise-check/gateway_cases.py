@@ -73,8 +73,8 @@ class GatewayChecker(StatefulChecker):
         execution_count = sum(len(self.list_executions(view["id"])) - 1 for view in self.list_views())
         self.require(execution_count > CLIENT_COUNT, "case.not_provoked", f"{execution_count} moves and restarts")
         self.findings.figures[f"chats_{fault_profile}"] = {
-            "reply_count": len(replies), "fault_count": len(injector.faults), "restart_count": execution_count,
-            "longest_pause_ms": compute_percentiles(reply["longest_pause_us"] // 1000 for reply in replies)}
+            "reply_count": len(replies), "fault_count": sum("in_force_us" in fault for fault in injector.faults),
+            "restart_count": execution_count, "longest_pause_ms": compute_percentiles(reply["longest_pause_us"] // 1000 for reply in replies)}
 
     def check_reply(self, reply):
         expected = "".join(format_token(reply["question"], index) for index in range(reply["max_tokens"]))

@@ -4,6 +4,7 @@ import concurrent.futures
 import contextlib
 import itertools
 import json
+import math
 import random
 import shutil
 import signal
@@ -11,15 +12,16 @@ import subprocess
 import threading
 import time
 
-from cluster import EDGEBID, wait_until
+from cluster import EDGEBID, edit_json, wait_until
 from interface_checks import TASK, run_command
 from process_checks import MAX_CRASH_LOSS_US
 from records import SECOND_US, read_clock_us
-from status_cases import HOST, ORIGIN, TIMEOUT_S, CaseChecker
+from session_checks import RELOAD_DELAY_US
+from status_cases import HOST, ORIGIN, TIMEOUT_S, WITNESS, CaseChecker
 
-BEHAVIORS = ("plain", "inline", "large", "socket", "fork_socket")
+BEHAVIORS = ("plain", "inline", "large", "socket", "fork_socket", "delta_socket")
 SMALL = {"accelerator_slots": 0, "memory_mib": 64}
-REPAIR_CASES = ("live_backup", "backup_beside_newer_logs", "lost_voters", "former_voter", "power_cut")
+REPAIR_CASES = ("live_backup", "backup_beside_newer_logs", "lost_voters", "former_voter", "power_cut", "large_site_backup", "long_lease")
 ROLLOUT_CASES = ("good_rollout", "bad_rollout", "interrupted_rollout")
 
 
@@ -74,11 +76,13 @@ class RepairChecker(StatefulChecker):
         super().__init__(findings, cluster, consumer_port)
         # For each restore, the times at which its backup began and at which its site stopped.
         self.rollbacks = []
+        # From then on, no state of the host reaches another site.
+        self.host_cut_us = math.inf
 
     def start_tasks(self, prefix, count, origin=ORIGIN):
-        """Starts tasks with each kind of state, at the origin and at another site in turn."""
+        """Starts tasks with each kind of state, at the origin and at another site."""
         tasks = [f"{prefix}-{index}" for index in range(count)]
-        for task, behavior, host in zip(tasks, itertools.cycle(BEHAVIORS), itertools.cycle((ORIGIN, HOST))):
+        for task, behavior, host in zip(tasks, itertools.cycle(BEHAVIORS), itertools.cycle((ORIGIN, HOST, HOST, ORIGIN, HOST))):
             answer = self.submit_task(task, behavior, origin, host=host, **SMALL)
             self.require(answer["outcome"] == "placed", "case.not_provoked", answer)
         self.expect_settled("status.ready", tasks, origin)
@@ -119,8 +123,15 @@ class RepairChecker(StatefulChecker):
 
     def check_live_backup(self):
         """Backs up each running voter while tasks move, then loses every disk and restores the backup on the next machine."""
-        nodes, tasks, guests = self.cluster.sites[ORIGIN], self.start_tasks("task", 10), self.start_tasks("guest", 4, HOST)
-        for index, node in enumerate(nodes):
+        self.back_up_and_restore(self.cluster.sites[ORIGIN])
+
+    def check_large_site_backup(self):
+        """The same once, in a site where most machines have no copy of a given state."""
+        self.back_up_and_restore(self.list_voters()[:1])
+
+    def back_up_and_restore(self, voters):
+        nodes, tasks, guests = self.cluster.sites[ORIGIN], self.start_tasks("task", 12), self.start_tasks("guest", 4, HOST)
+        for index, node in enumerate(voters):
             with self.move_tasks(tasks):
                 time.sleep(MAX_CRASH_LOSS_US / SECOND_US)
                 backup_us = read_clock_us()
@@ -130,7 +141,7 @@ class RepairChecker(StatefulChecker):
             self.rollbacks.append((backup_us, read_clock_us()))
             for other in nodes:
                 shutil.rmtree(other.data_directory)
-            self.restore_site(archive, nodes[(index + 1) % len(nodes)])
+            self.restore_site(archive, nodes[(nodes.index(node) + 1) % len(nodes)])
             self.expect_settled("operator.restore", tasks)
             self.expect_settled("operator.restore_guests", guests, HOST)
             for task in later_tasks:
@@ -193,6 +204,32 @@ class RepairChecker(StatefulChecker):
         self.expect_nothing_lost(tasks, cancelled)
         self.expect_settled("operator.restore_guests", guests, HOST)
 
+    def check_long_lease(self):
+        """Cuts a host off for less than disconnect_timeout_s. During a longer cut, the origin lowers that setting and restarts as a whole."""
+        self.set_disconnect_timeout(20)
+        tasks, nodes = self.start_tasks("task", 6) + ["return"], self.cluster.sites[ORIGIN]
+        self.submit_task("return", host=HOST, on_origin_unreachable="return", **SMALL)
+        time.sleep(5)
+        cut = "partitions", {"sites": [HOST], "others": [ORIGIN, WITNESS], "one_way": False}
+        with self.cluster.apply_link_fault(*cut):
+            time.sleep(8)
+        self.expect_settled("status.reachable", tasks)
+        for task in tasks:
+            self.require(len(self.list_executions(task)) == 1, "recovery.short_cut", self.list_executions(task))
+        time.sleep(5)
+        with self.cluster.apply_link_fault(*cut):
+            self.host_cut_us = read_clock_us()
+            self.set_disconnect_timeout(2)
+            self.kill_nodes(nodes)
+            for node in nodes:
+                node.restart_process("intact")
+            self.expect_settled("recovery.host_site_loss", tasks)
+
+    def set_disconnect_timeout(self, timeout_s):
+        with edit_json(self.cluster.directory / "directory.json") as document:
+            next(site for site in document["sites"] if site["id"] == ORIGIN).setdefault("policy", {})["disconnect_timeout_s"] = timeout_s
+        time.sleep(RELOAD_DELAY_US / SECOND_US)
+
     def expect_nothing_lost(self, tasks, cancelled):
         self.expect_settled("P3.task_lost", tasks)
         for task in cancelled:
@@ -203,7 +240,7 @@ class RepairChecker(StatefulChecker):
         backup_times_us = [backup_us for backup_us, stopped_us in self.rollbacks
                            if later["origin"] == ORIGIN and earlier["start_us"] < stopped_us + SECOND_US < later["start_us"]]
         lost_us = (backup_times_us[0] - later["checkpoint_us"] if backup_times_us
-                   else earlier["end_us"] - max(later["checkpoint_us"], earlier["start_us"]))
+                   else min(earlier["end_us"], self.host_cut_us) - max(later["checkpoint_us"], earlier["start_us"]))
         self.require(lost_us <= MAX_CRASH_LOSS_US, "process.crash_loss", f"lost_us={lost_us}", earlier, later)
 
 
@@ -252,13 +289,13 @@ class RolloutChecker(StatefulChecker):
     def check_bad_rollout(self):
         """The second version fails for one task only, so that earlier batches pass."""
         with self.disturb_first_version():
-            run_command(self.findings, 1, "the rollout stopped", *self.write_fleet("v2", ["task-10"]))
+            run_command(self.findings, 1, "the rollout stopped", *self.write_fleet("v2", ["task-12"]))
         self.expect_version("v1")
 
     def check_interrupted_rollout(self):
         """Kills the bad rollout twice. Its third run must also revert what the first two updated."""
         with self.disturb_first_version():
-            arguments = self.write_fleet("v2", ["task-10"])
+            arguments = self.write_fleet("v2", ["task-12"])
             for last_line in ("batch 2", "reverting"):
                 with subprocess.Popen([EDGEBID, *map(str, arguments)], stdout=subprocess.DEVNULL, stderr=subprocess.PIPE, text=True) as command:
                     self.require(any(last_line in line for line in command.stderr), "case.not_provoked", last_line)

@@ -454,7 +454,7 @@ CASES = ("delayed_moves", "unreachable_host", "late_completion", "unhealthy_proc
          "drain", "site_drain", "refusal_reasons", "cooldown", "shedding", "priority", "remote_priority", "stored_refusals",
          "ended_tasks", "return_to_origin", "two_failures")
 WATERMARK_CASES = ("broken_site", "cooldown", "shedding")
-MACHINE_COUNTS = {("two_failures", ORIGIN): 5, ("lost_voters", ORIGIN): 8, ("former_voter", ORIGIN): 8, ("power_cut", ORIGIN): 8}
+MACHINE_COUNTS = {("two_failures", ORIGIN): 5} | {(name, ORIGIN): 8 for name in ("lost_voters", "former_voter", "power_cut", "large_site_backup")}
 STOP_TIMEOUTS_MS = {"late_completion": 500, "unhealthy_processes": 500}
 # They would start thousands of processes.
 SIMULATED_CASES = ("stored_refusals", "ended_tasks")

@@ -1,0 +1,82 @@
+# The promises of 0.6.0, checked from outside
+
+This release replaced the reconciler, the log's pipeline, the voters, the state store, process launches, rollouts and the repair commands, and added the gateway.
+A model that wrote none of that code listed what the documents promise, ran `tools/promise-check` against real processes, and reviewed every test that lost lines.
+
+## What the check lacked
+
+| Promise | Added |
+|---|---|
+| A backup of a running voter restores on any machine, with states from at most 10 s before it | `live_backup`, `large_site_backup` |
+| A recovery or restore loses nothing that a reachable log has, and refuses an old log | `backup_beside_newer_logs`, `lost_voters`, `former_voter` |
+| A site of six voters returns from a power cut without two of them | `power_cut` |
+| Two failed processes of five or more cost no answer and no state | They no longer excuse anything, in sessions and in `bench` records |
+| A cut within `disconnect_timeout_s` stops nothing, and lowering it runs no task twice | `long_lease` |
+| `apply` updates every task or reverts them all, also after it was killed | Three rollout cases, beside moves and failovers |
+| A chat gets each token once through moves and crashes | `moving_chats`, `failing_chats` |
+| One slow disk costs no answer and no state | `--faults disk`, `--sync-ms` |
+| Binary states, and states of which only changes travel, arrive intact | Tasks with 4 KiB, 1 MiB and 3 MiB on the control socket. The last changes about 12% of its chunks between checkpoints |
+
+## What ran
+
+Each row ran once, on 4 or 8 cores of a shared host with 32, at load averages around 35. `X` is `live --executor process`.
+A **restart** is a pair of consecutive processes of one task, checked for overlap, token order and the state's bytes and age.
+
+| Commit | Command | Nodes | Calls or restarts | Faults | Violations |
+|---|---|---|---|---|---|
+| a662a4e8 | `X --sites 4 --rate 30 --faults all` | 12 | 3,072 calls | 11 | 1 `P4.unacknowledged_move`: the checker's mistake, below |
+| 4c41d1a5 | The three rollout cases | 9 | | A failover every 3 s | **All three failed:** finding 1 |
+| 4c41d1a5 | `live_backup`, `backup_beside_newer_logs` | 9 | 143 restarts | 4 restores | None |
+| 4c41d1a5 | `lost_voters`, `former_voter`, with three voters | 14 | 44 restarts | 3 | None |
+| daca3f75 | `X --sites 4 --rate 30 --faults disk --seed 5` | 12 | 2,857 calls | 29 | None; longest wait 1,142 ms |
+| daca3f75 | `moving_chats`, `failing_chats` | 9 | 425 replies, 269 moves and restarts | 2 | None; longest pause 405 ms without faults, 4,007 ms with them |
+| daca3f75 | The rollout cases | 9 | | | Finding 1 again. The last case was disturbed by a change of its checkout |
+| a08543f8 | `X --sites 3 --processes-per-site 7 --rate 25 --faults all --sync-ms 5 --seed 7 --duration-s 70` | 20 | 3,356 calls | 20 | 1 `node.recovery`: finding 3. Longest wait 1,757 ms |
+| a08543f8 | The rollout cases | 9 | 129 restarts | A failover every 3 s | None |
+| a08543f8 | `power_cut`, `former_voter`, `lost_voters`, with six voters | 14 | 95 restarts | 4 | None |
+| 2c287e9a | `large_site_backup`, `bad_rollout`, `live_backup`, with the state store | 14, 9 | 232 restarts | 4 restores, failovers | None. Beside a full CI run, so only its data counts |
+| 2c287e9a | `power_cut`, `long_lease`, `backup_beside_newer_logs` | 14, 9 | 93 restarts | 2 power cuts, 2 cuts, 1 restore | **1 `P3.task_lost`:** finding 4. Also beside that CI run |
+
+The fault counts leave out the short pauses in which stale disks are copied.
+In the simulator, a scenario of 129 nodes with states, lost racks and slow machines had 2,000 requests. Before the store, states over 1 MiB were lost in planned moves. On 2c287e9a both checkers pass it.
+
+## Findings
+
+1. **An offload or recall broke a rollout.** It changed the task's etag, so `apply` got 412 for a task whose spec nobody had touched. A good version reached 13 of 24 tasks, and a bad one stayed on 13.
+   Each feature passed its own tests. Fixed in 7fea3c4d: a move keeps the etag.
+2. **`site remove` left the removed origin's states in a witness's store.** Its test ran only on the route of 0.5.0. Fixed in f327b181.
+3. **A node with an empty disk took 25 s to start**, against 7 s for the five beside it. It warms up before it serves, and 20 nodes shared 8 cores. Its site served without it. Not repeated on a quiet host.
+4. **Open: after a power cut, one of 20 tasks was still `pending` 60 s after its site's restart**, 50 s after it had a leader. It had 1 MiB of state, and had stopped for an offload about 30 ms before the cut, on one of the two machines that stayed down.
+   Its winner had committed the capacity, and its status gave no reason but `delay: preparing`. By reading, the winner was in the 60 s wait for a silent holder at the origin (`Fetch.ORIGIN_HOLDER_TIMEOUT`), after which it starts from an older state.
+   The case ended first, so neither that cause nor the restart was observed. Its timeout is unchanged, and `power_cut` fails whenever the cut meets a cutover in this way.
+   Next: repeat it in the simulator, show the wait in `not_ready_reason`, and consider ending it once the origin has replaced that voter.
+
+## Two mistakes of the checker
+
+| Rule | What happened | Change |
+|---|---|---|
+| `P4.unacknowledged_move` | An offload was answered `delay: fault`, and the task started at the named site. It ignored SIGTERM for 10 s, so that came after the 8 s in which a fault explains a move | The first execution at the site that such an answer named is acknowledged. The 8 s are unchanged |
+| `health.needless_quarantine` | Two tasks that fail once met on one slot, and then worked elsewhere. No site can tell that from a broken slot | A note, only with that evidence from the executions. A new damage covers it |
+
+`recovery.shutdown` counts from SIGTERM, and its excuse "no room" applies above 80% of a site. Of 17 such notes in one upgrade, only 6 lacked room. The other 11 worked on for 3.4 s while their node tried to move them.
+
+## Tests that lost lines
+
+Comparing the names of all test methods at two commits found more than reading the diffs did.
+
+| Test | Loss | Outcome |
+|---|---|---|
+| `MachineFailureTest` | Overwritten by another class of that name. Recovery within 4 s, the paused owner and retries by priority had no test | Restored as `TaskRecoveryTest` |
+| `DelayedCancelTest` | Its expected failure passed only because the client now sends `If-Match` | The case without it is a known issue again |
+| Tests marked `@BlobRoute` | `checkpoint_rate_mbps` and the removal of a site had no test with the store | Both have one; finding 2 |
+| `ProcessStopTest` | A task whose parent reads its reports may lose its final state, with an error. A completion after SIGTERM behind a wrapper script is ignored. 0.5.0 handled both | Deliberate; the changelog has the upgrade steps |
+| `CutoverDeadlines` | A watermark may wait for a model's load, and an offload until the `cutover_in_s` of its answer. Only a shed keeps 10 s | Deliberate |
+
+## Not checked
+
+- Any commit after 2c287e9a, and a whole `live` session with the state store and task processes: the host was busy with CI. Begin there, with `X --sites 4 --rate 30` under `--faults all` and `--faults shutdown`.
+- The gateway under more than two faults.
+- Real power loss. SIGKILL keeps the page cache, so only the simulator tests the overlapping syncs of the log and the store.
+- States over 3 MiB, a full store, and narrow uplinks, on real processes.
+- The gateway's TCP addresses and tunnels, images, cgroups and logs.
+- The workloads `flood`, `surge`, `policy`, `fleet` and `failing`, and the older `statuses` cases, on this release.
