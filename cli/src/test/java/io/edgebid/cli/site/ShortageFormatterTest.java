@@ -25,8 +25,10 @@ class ShortageFormatterTest {
     }
 
     @Test
-    void formatsTheSingleShortageOfAnOlderNode() {
-        assertThat(ShortageFormatter.formatShortages(new Candidate("harbor", "reserved", null, "memory", 8L, 2L, null)))
+    void namesThePolicyThatCausesAShortage() {
+        List<Shortage> shortages = List.of(Shortage.of("reserved", "memory", 8, 2));
+
+        assertThat(ShortageFormatter.formatShortages(Candidate.of("harbor", "reserved", null, shortages)))
                 .contains("needs 8 MiB (2 allowed by policy)");
     }
 }
