@@ -89,6 +89,34 @@ One file for each key decision: the problem, the options with their numbers, and
 - [The figures of release 0.4.0, run by run](release-0.4.0.md)
 - [Waits and shares against release 0.1.0](against-release-0.1.0.md)
 - [What the fixes of release 0.5.0 cost](release-0.5.0.md)
+- [The rate of automatic moves](automatic-move-rate.md)
+- [Planners ask the admission check about a projection](capacity-projection.md)
+- [Device memory, types, and tasks that crash servers](device-memory.md)
+- [Bad backhaul](disconnect-timeout.md)
+- [How the laboratory models state, disks and bandwidth](emulated-hardware.md)
+- [What `site recover` may lose](forced-recovery.md)
+- [Running a city at full size](full-size-runs.md)
+- [The gateway and the adapters](gateway.md)
+- [Work that follows changes](idle-leader.md)
+- [Images, artifacts and models through the API](images.md)
+- [What a launch costs](launch-cost.md)
+- [Bursts of launches, loads and stops](launch-queue.md)
+- [Shedding on measured load](load-shedding.md)
+- [Logs, and limits of memory](logs-and-limits.md)
+- [Release 0.5.0 as the oldest peer](oldest-peer.md)
+- [One limiter](one-limiter.md)
+- [A pipelined log](pipelined-log.md)
+- [The promises of 0.6.0, checked from outside](promise-check-0.6.md)
+- [One reconciler for each task](reconciler.md)
+- [Rolling out a new version](rollouts.md)
+- [A server's JVM](server-jvm.md)
+- [Six voters, five voters, and racks](six-voters.md)
+- [Not waiting for slow machines](slow-machines.md)
+- [States on a congested uplink](state-congestion.md)
+- [The state store](state-store.md)
+- [Why a move still passes four syncs](three-syncs.md)
+- [Bids in time, and deadlines that follow them](timed-bids.md)
+- [Where the time goes](where-the-time-goes.md)
 
 ## Bugs
 
@@ -175,6 +203,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [Idle model servers blocked admissions through their ports](bug-idle-servers-hold-ports.md)
 - [Routes ignored a query or body that they do not take](bug-ignored-query-and-body.md)
 - [An interrupted `city` command looked complete](bug-interrupted-city-command.md)
+- [A node without a free descriptor did not kill its tasks](bug-kill-without-descriptors.md)
 - [A model server's end lost final states without an error](bug-killed-server-hides-lost-state.md)
 - [A loss that the origin could know of showed no error](bug-known-loss-shown-late.md)
 - [Past saturation, only the Java client's answers are in time](bug-late-answers-past-saturation.md)
