@@ -262,6 +262,27 @@ class SiteLogTest {
         assertThat(site.awaitLeader().replica.entryCount).isEqualTo(expectedCount);
     }
 
+    @Test
+    void keepsTheEntriesThatAreAppendedWhileASnapshotIsWritten() {
+        SimulatedNode leader = awaitIdleLeader();
+        site.nodes.forEach(node -> node.maxBackgroundDelayNanos = 200 * SimulatedSite.MILLISECOND);
+
+        for (int index = 0; index < 60; index++) {
+            site.commitEntries(1, SiteLog.MAX_ENTRY_BYTES - 16);
+            site.runFor(50);
+        }
+        site.runFor(2000);
+
+        LogStore.StoredLog stored = new LogStore(leader.disk.copyFiles(), leader).loadLog();
+        assertThat(stored.snapshotIndex()).isPositive();
+        assertThat(stored.entries()).isNotEmpty();
+        assertThat(stored.entries().getLast().getIndex())
+                .isEqualTo(stored.snapshotIndex() + stored.entries().size());
+        int expectedCount = leader.replica.entryCount;
+        List.copyOf(site.nodes).forEach(node -> site.restartNode(node.index));
+        assertThat(site.awaitLeader().replica.entryCount).isEqualTo(expectedCount);
+    }
+
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void installsLargeSnapshotWithoutBlockingTheEventLoop(boolean diskKept) throws IOException {
