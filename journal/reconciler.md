@@ -63,8 +63,23 @@ The simulator ran 800 offloads at once from one origin, 40 times on one thread. 
 
 The idle calls were the tick of a finished move, and the first copy of a request. Processor time varied from 106 to 228 µs between runs of one build on a shared host, so it showed no difference.
 
+A second measurement sampled `simulate` with the flight recorder, for 32,000 offloads in 40 bursts. It ran the commit before the switch-over and the reconciler with `RowChanges` in turn, on four cores of a busy host.
+
+| Three runs each | Processor time of the whole process, s | Samples in the sites' controllers, % of all |
+|---|---|---|
+| The procedure | 77.7, 69.9, 67.9 | 23.7, 22.8, 22.6 |
+| The reconciler | 69.2, 71.6, 70.9 | 27.5, 27.1, 25.2 |
+
+The whole is unchanged, but that includes the simulator, the checker and the compiler. The controllers' share has grown by a sixth, so a leader's own cost is probably higher than before, and not lower.
+The profile is flat: the function has 7% of the controllers' samples, and `RowChanges` 4%. Only real nodes on a quiet host can show whether the smaller log repays that.
+
 `RowChanges` omits each large part of a row that equals the stored one, in `LeaderContext.write`, so every writer gains and none knows of it. A record for each kind of step would save
 about 20 bytes of scalars more, but each would need its own replay. A diff of serialized rows would make followers parse more than before.
+
+## Random seeds
+
+Two of 2,800 new seeds failed, both by an error of the laboratory. In 710281 a recall took over a stalled preparation, and the checker saw a loaded model and so nothing to prepare. It now asks whether the
+model was loaded when the winner was reserved. Seed 711493 ended 0.2 s into a cutover, so a run now waits after a stop as it does after a start. A seed costs 1.7 processor-seconds, and the aim of 20,000 is still open.
 
 ## Two rules fewer
 
