@@ -32,4 +32,9 @@ We built only the chosen ones, so the reasons against the others are not measure
 
 The simulator runs the product's own path with real bytes, so that a wrong chunk is a violation there too. The first simulation of `metro-small` took 175 s and kept 5 to 7 GB alive, nearly all of it byte arrays.
 Over a third of its samples were in the simulated disk: a file was one array that each append copied, and each rename copied the directory.
-Files are now pages of 64 KiB, and the directory has an undo log.
+Files are now pages of 64 KiB, and the directory has an undo log. With that and the state store, the run takes 117 s, and no method has over 6% of the samples.
+Each figure is one run on 4 cores of a busy host, with 30 s of idle time. We did not measure the two changes apart.
+
+It still keeps 7 GB alive, which are the stores' copies of every state. `metro` has 29 times the tasks, so it would need about 200 GB and an hour: **it cannot be simulated yet.**
+The next step is a mode that carries sizes: a chunk would be a short token of its task, offset and run, which the simulated disk and uplink charge at the chunk's nominal size.
+That needs a seam in the store's chunk format. The random runs should keep real bytes.
