@@ -139,6 +139,56 @@ The next two tables are of the second run of each that has figures, which for th
 - The newer build waits longer, since it places the quarter of the burst that the throttle had refused.
 - **The last were chats.** They shared the prefill of the sites' best-fitting machines for 5 to 7 s. See [timed bids](timed-bids.md).
 
+## With the state store and six voters: `metro-small` on one host
+
+The same command and kind of host as for the baseline, but 100 minutes later, so the two tables did not alternate. Here two locations for the nodes' data did: the host's one disk (6df90b41),
+and tmpfs (680f8404, its parent), where only the declared disks cost time. Of three runs each, the first hit our limit of 150 s, which included building the AOT cache.
+The hypervisor took up to 16% of the time in the first run that is shown of each, and up to 2% in the second. **Neither meets the targets of 120 and 100 ms.**
+
+| | One shared disk | tmpfs |
+|---|---|---|
+| Violations: late answers; starts that were late without a fault | **468; 9, and 48; 61** | None |
+| Placed share | 75.4%; 97.4% | 100% in both |
+| Wait p50, ms | 1,172; 796 | 275; 180 |
+| Wait p99, ms | 2,022; 1,982 | 640; 381 |
+| Its limit | 320; 212 | 54 |
+| Service gap p99, ms | 3,037; 3,137 | 322; 162 |
+| Its limit | 191; 119 | 14 |
+| Source release p99; maximum, s | 5.2; 13.2, and 4.8; 5.2 | 3.1; 4.7, and 2.6; 3.8 |
+| State moved, MiB | 242; 317 | 316 |
+| Bytes per byte: between sites | 3.0; 2.1 | 2.1; 2.0 |
+| Within sites | 14.9; 7.2 | 6.8; 6.3 |
+| Written | 26.6; 12.8 | 12.2; 11.4 |
+
+The next two tables are of the second, better run of each.
+
+| Phase, ms | Shared disk: p50; p99 | Half; 90%; last | tmpfs: p50; p99 | Half; 90%; last |
+|---|---|---|---|---|
+| Winner's hold | 164; 411 | 2,033; 2,349; 2,498 | 42; 128 | 1,839; 1,986; 1,996 |
+| Winner's commit | 480; 1,081 | 2,242; 3,308; 3,480 | 118; 281 | 1,898; 2,152; 2,157 |
+| Answered | 796; 1,982 | 2,408; 3,623; 3,623 | 180; 381 | 2,094; 2,205; 2,205 |
+| Source stopped | 705; 4,666 | 5,077; 5,457; 6,456 | 181; 2,576 | 3,549; 4,608; 4,869 |
+| Ready | 575; 4,644 | 5,292; 5,485; 6,546 | 182; 2,601 | 2,875; 4,339; 4,984 |
+| Source released | 1,450; 4,769 | 5,547; 6,511; 6,511 | 353; 2,642 | 3,955; 4,939; 4,939 |
+
+| Until 90% were answered, % of the time | Computing | Sending | Waiting for a core | GC pause | Idle | Disk busy | Mean sync, ms |
+|---|---|---|---|---|---|---|---|
+| Shared disk: origins' leaders | 11 | 15 | 48 | 2 | 24 | 93 | 46 |
+| Winners' leaders | 5 | 9 | 32 | 1 | 53 | 69 | 58 |
+| Followers | 3 | 2 | 12 | 1 | 81 | 72 | 55 |
+| Other machines | 1 | 1 | 5 | 0 | 93 | 44 | 210 |
+| tmpfs: origins' leaders | 22 | 23 | 36 | 3 | 15 | 37 | 2.8 |
+| Winners' leaders | 6 | 14 | 29 | 1 | 51 | 8 | 1.2 |
+| Followers | 6 | 2 | 15 | 1 | 75 | 14 | 2.0 |
+| Other machines | 2 | 1 | 6 | 0 | 91 | 1 | 2.1 |
+
+- **On one shared disk, this build is worse than the baseline.** It writes about as many bytes, but syncs take 35 to 210 ms, against 7 to 35. Every node now syncs a store, up to twice as many sync a log,
+  and the 250 MiB of states above 1 MiB now move too. We did not separate these causes. The next step is to count the syncs by file.
+- **With the declared disks, the host's cores are the limit.** Origins' leaders waited for a core for over a third of the time, and that was the cause of all 20 slowest answers in each run.
+  They also spent as long in sending as in computing, where the baseline had a fifth. So the next step there is fewer writes to followers for each commit.
+- The last tasks to become ready were chats that waited for their prefill.
+- The simulator, which charges no processor time, gives this build a wait p99 of 138 ms and a gap p99 of 57. So more cores alone would not meet the target for the wait.
+
 ## How `bench` measures
 
 | Option | Outcome |
