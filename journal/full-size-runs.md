@@ -54,3 +54,20 @@ After the replay, fetching the records took 2 s, and assembling, checking and re
 With the state store, six voters and the pipelined log, does `metro` run at all, and where does its time go? One host cannot hold its 2,893 processes or its 50 GiB of states,
 and on `metro-small` all nodes share one disk. The smallest cluster that has run a city of that size has 40 hosts of 8 cores. The same hosts then run `stadium-x10`,
 which differs only in having no state, to tell the cost of state from that of the burst.
+
+**`metro` did not run.** The three attempts took 210 core-hours.
+
+| Attempt | Until every node was ready | Outcome |
+|---|---|---|
+| `metro` on 2c287e9a, with production options for voters | Never; the driver gave up after 941 s | One slow host did not start its first 16 voters within 120 s, twice. With the compact profile there, all nodes came up, but one site stayed at `measuring_peers` |
+| `metro` with the compact profile, that host replaced, and a timeout for converging | About 5.5 minutes | A preload task got `unknown` ten times. Nodes logged 377 handshake timeouts and 217 offers of a starved leadership in those minutes |
+| `stadium-x10`, likewise | About 6 minutes | [It ran](where-the-time-goes.md#with-six-voters-and-the-pipelined-log-at-full-size-and-without-state), without a violation |
+
+- **The start takes twice as long as with three voters** (162 s), and ends with 117,705 peer connections, as the nodes count them.
+- **Dials to absent nodes are expensive here.** A node dials each absent node of its site at least every 100 ms. On the host whose nodes had exited, the network's tunnel alone used 1.7 cores,
+  and hosts whose nodes were all waiting were 40 to 60% busy. A longer backoff for a peer that has never answered is the first thing to try.
+- **A leader waited for the estimates of all 119 peers to converge at the same moment.** For the last site of the directory that had not happened after three minutes, although it reached every peer.
+  Now a full window of samples is enough once the wait for silent peers is over. In the second attempt, one site of that size was again the last. We do not know what sets it apart.
+- **We did not profile the preload.** It writes 50 GiB of states, and opens every connection between stores, at once. Each host had written 1.1 to 1.8 GiB when it failed.
+  Before the next attempt, pace the preload, and find the processor time of an idle task with state on `metro-small`. That tells how many cores the city needs.
+- The production profile makes each host compile 18 voters with C2 at its start. It needs more hosts, or fewer voters starting at once.

@@ -189,6 +189,43 @@ The next two tables are of the second, better run of each.
 - The last tasks to become ready were chats that waited for their prefill.
 - The simulator, which charges no processor time, gives this build a wait p99 of 138 ms and a gap p99 of 57. So more cores alone would not meet the target for the wait.
 
+## With six voters and the pipelined log, at full size and without state
+
+One run of `stadium-x10` on 40 hosts of 8 cores and a driver: 2,893 processes, TLS, 100 s of idle time, and the compact JVM profile without an AOT cache.
+The code is 3dc78240 with b2c37a56's change of readiness. It placed 99.2%, and had no violation. The network added 2.7 ms, and the median voter's sync took 0.6 ms.
+[`metro` did not get past its preload](full-size-runs.md#question-for-several-hosts-the-city-with-state) on the same hosts.
+
+| ms | Measured | The earlier run above, on other hosts | Limit |
+|---|---|---|---|
+| Wait p99 | 392 | 365 | 85 |
+| Service gap p99 | 146 | 121 | 26 |
+| All answered | 10,093 | 10,236 | 10,005 |
+
+The limit is counted as before, at a radius of 31 ms. The round trip to the actual winner was 41 ms at p50, and 48 at p99.
+
+| Phase, ms | Since its request: p50 | p99 | Participants | Since the first request: half finished | 90% | Last |
+|---|---|---|---|---|---|---|
+| Winner's hold | 32 | 118 | 113 winners | 9,392 | 9,840 | 9,960 |
+| Winner's commit | 95 | 268 | 113 winners | 9,434 | 9,893 | 10,044 |
+| Answered | 140 | 392 | 20 origins | 9,926 | 9,965 | 10,093 |
+| Source stopped | 69 | 611 | 475 machines | 9,138 | 9,730 | 10,299 |
+| Ready | 107 | 636 | 692 machines | 6,483 | 9,566 | 10,330 |
+| Source released | 164 | 759 | 18 origins | 10,009 | 10,309 | 10,400 |
+
+| Until 9,965 ms, % of the time | Event loop: computing | Sending | Waiting for a core | GC pause | Idle | Disk busy | Mean sync, ms |
+|---|---|---|---|---|---|---|---|
+| Top origin's leader | 59 | 7.7 | 16 | 3.3 | 14 | 19 | 0.5 |
+| 20 origins' leaders | 43 | 5.8 | 16 | 1.3 | 33 | 13 | 0.6 |
+| 98 winners' leaders | 15 | 1.9 | 6.3 | 0.3 | 77 | 3.1 | 0.6 |
+| 600 followers | 6.1 | 0.6 | 3.7 | 0.3 | 89 | 5.6 | 0.8 |
+| 2,173 other machines | 0.8 | 0.0 | 0.5 | 0.0 | 99 | 0.0 | |
+
+- **The burst is no faster, and the hosts are busier:** the median one 49%, against 31% with three voters, and the busiest 71%. There are 600 followers instead of 240.
+- **The tail has moved from a slow winner to origins that wait for a core:** 275 of the 300 slowest answers. Three origins had 269 of them, and their leaders waited for 45 to 53% of the time.
+  Two of those shared one host. All three were still on machine 0, so the handover of a starved leader did not help; we did not trace why.
+- **The median alone, 140 ms, nearly uses up the target for the p99.** Of that, 20 ms are two round trips to a winner 10 ms beyond the radius, and 45 pass between the winner's commit and the answer.
+  More cores would shorten only the tail.
+
 ## How `bench` measures
 
 | Option | Outcome |
