@@ -54,6 +54,9 @@ Release 0.5.0 was not measured again beside them.
 
 - **Delete the blob route** once release 0.5.0 is no longer a peer: `node/blob` but for reading old files, `CheckpointGate`, `BlobReplicator`, `FallbackStates`, `LostBlobs`, `StateFetches`, and the tests marked `@BlobRoute`.
   It is also what a state of up to 1 MiB takes when its own node's store is full or frozen, so that needs another answer first.
+- **A power cut just after a stop can lose the final state.** In seed 712786, the source's site lost power 0.8 s after a stop. Both replicas lost the final state, and the source came back with a stale disk.
+  The winner had synced it, but crashed before it saved a state of its own, so no checkpoint listed it as a holder. The task then returned to its origin, and continued from the previous state.
+  Calling `expediteCommit` in `TaskStates.addState` narrows the window to 200 ms. The origin should also add the winner to the checkpoint's holders when it commits the epoch.
 - **A power cut just after a stop costs 60 s.** The replicas lose the final state that they have not synced, and the start waits for the source's machine if that stays down.
   `Fetch.computeTimeoutNanos` should wait only 3 s once a holder offers a state that is at most 10 s older, which is all that a crash promises.
 - **A state that changes wholly crosses the link twice**: once for the preparation, and once after the stop. The source knows that (`ChangeMeter`), and should say so in its offer. The winner can then skip the first copy, unless its restore needs one.
