@@ -131,3 +131,15 @@ The fixes made most recorded seeds stale: 45 of the 68 that random seeds now det
 |---|---|---|
 | `forwarding-ignores-uplink` | Seeds 1..300 missed it | We first replaced it with an easier mutation, which stays as `forwarding-never-tests-uplink`. The search had been too short: the original fails 4 of seeds 1..2000, and is back |
 | `recovery-ignores-missing-voters` | A search of some minutes on eight cores found no failing seed | We first left it to `DeadVoterTest`. It is only rare, failing 1 of seeds 1..2000, and is back |
+
+## Release 0.6.0
+
+The state store and six voters made 47 of 64 recorded sets stale. A seed now costs about 1.2 processor-seconds, so renewing them took 20 minutes on 16 to 32 cores, during which the simulated code could not change.
+Five mutations moved from seeds to a directed test, which was seen to fail with each. The first two were only rare before, so search 20,000 seeds and move them back.
+
+| Mutation | Random seeds |
+|---|---|
+| `worker-ignores-command-order` | 1 of seeds 1..2000 fails |
+| `site-grant-bypasses-output-queue` | The search was ended before it had three |
+| `recovery-ignores-missing-voters` | None of 1..400. A later check now blocks the same case, so the mutation was replaced by one of the required count |
+| `blob-not-synced`, `periodic-blob-every-minute` | Only a city in an upgrade still uses blobs |
