@@ -134,12 +134,11 @@ The fixes made most recorded seeds stale: 45 of the 68 that random seeds now det
 
 ## Release 0.6.0
 
-The state store and six voters made 47 of 64 recorded sets stale. A seed now costs about 1.2 processor-seconds, so renewing them took 20 minutes on 16 to 32 cores, during which the simulated code could not change.
-Five mutations moved from seeds to a directed test, which was seen to fail with each. The first two were only rare before, so search 20,000 seeds and move them back.
+The state store and six voters made most recorded seeds stale. A seed now costs about 1.2 processor-seconds, so renewing them took 20 minutes on 16 to 32 cores, during which the simulated code could not change.
+Four mutations moved from seeds to a directed test, which was seen to fail with each. The first is only rare, so search further and move it back.
 
 | Mutation | Random seeds |
 |---|---|
-| `worker-ignores-command-order` | 1 of seeds 1..2000 fails |
-| `site-grant-bypasses-output-queue` | The search was ended before it had three |
+| `worker-ignores-command-order` | 77 and 2266 of 1..2800 fail, where the script needs three |
 | `recovery-ignores-missing-voters` | None of 1..400. A later check now blocks the same case, so the mutation was replaced by one of the required count |
 | `blob-not-synced`, `periodic-blob-every-minute` | Only a city in an upgrade still uses blobs |
