@@ -3,7 +3,6 @@ package io.edgebid.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.edgebid.api.ClientConfig;
-import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -28,8 +27,8 @@ class ApplyCommandTest {
     private CommandProcesses commands;
 
     @AfterEach
-    void stopNodes() throws IOException {
-        commands.listNodeProcesses().forEach(ProcessHandle::destroyForcibly);
+    void stopNodes() throws Exception {
+        commands.killNodeProcesses();
     }
 
     @Test

@@ -12,6 +12,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /** Runs {@code edgebid} in child JVMs whose working directory is {@code directory}. */
@@ -56,11 +57,29 @@ record CommandProcesses(Path directory) {
                 .toList();
     }
 
+    /** Waits for their exit, since a file that a node still creates fails the deletion of {@code directory}. */
+    void killNodeProcesses() throws Exception {
+        waitUntil("every node has exited", () -> {
+            List<ProcessHandle> nodes = listNodeProcesses();
+            nodes.forEach(ProcessHandle::destroyForcibly);
+            return nodes.isEmpty();
+        });
+    }
+
     static void waitUntil(String description, Callable<Boolean> condition) throws Exception {
+        waitForValue(description, condition, Boolean::booleanValue);
+    }
+
+    /** Returns the first value of {@code reader} that meets {@code condition}: a second read could differ. */
+    static <T> T waitForValue(String description, Callable<T> reader, Predicate<T> condition) throws Exception {
         long startNanos = System.nanoTime();
-        while (!condition.call()) {
+        while (true) {
+            T value = reader.call();
+            if (condition.test(value)) {
+                return value;
+            }
             assertThat(Duration.ofNanos(System.nanoTime() - startNanos))
-                    .as("time until %s", description)
+                    .as("time until %s; the last value was %s", description, value)
                     .isLessThan(TIMEOUT);
             Thread.sleep(100);
         }

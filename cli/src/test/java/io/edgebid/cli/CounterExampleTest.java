@@ -1,5 +1,6 @@
 package io.edgebid.cli;
 
+import static io.edgebid.cli.CommandProcesses.waitForValue;
 import static io.edgebid.cli.CommandProcesses.waitUntil;
 import static io.edgebid.cli.CounterConsumer.EXAMPLE;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -80,8 +81,8 @@ class CounterExampleTest {
     }
 
     @AfterEach
-    void stopCity() throws IOException {
-        commands.listNodeProcesses().forEach(ProcessHandle::destroyForcibly);
+    void stopCity() throws Exception {
+        commands.killNodeProcesses();
         consumer.close();
         transport.close();
     }
@@ -200,14 +201,13 @@ class CounterExampleTest {
     }
 
     private TaskStatus waitForRestart(long previousToken) throws Exception {
-        waitUntil("an execution after " + previousToken + " is ready and has a result", () -> {
-            TaskStatus status = origin.getTask(TASK).join();
-            return status.ready()
-                    && status.fencingToken() > previousToken
-                    && !results.isEmpty()
-                    && results.getLast().fencingToken() == status.fencingToken();
-        });
-        return origin.getTask(TASK).join();
+        return waitForValue(
+                "an execution after " + previousToken + " is ready and has a result",
+                () -> origin.getTask(TASK).join(),
+                status -> status.ready()
+                        && status.fencingToken() > previousToken
+                        && !results.isEmpty()
+                        && results.getLast().fencingToken() == status.fencingToken());
     }
 
     private void assertNoCountRepeatedSince(int firstIndex) {

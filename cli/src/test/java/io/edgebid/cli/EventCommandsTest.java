@@ -10,7 +10,6 @@ import io.edgebid.api.TaskStatus;
 import io.edgebid.client.ClientTransport;
 import io.edgebid.client.SiteClient;
 import io.edgebid.lab.cluster.ClusterManifest;
-import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -30,10 +29,8 @@ class EventCommandsTest {
     Path directory;
 
     @AfterEach
-    void stopNodes() throws IOException {
-        for (ProcessHandle node : new CommandProcesses(directory).listNodeProcesses()) {
-            node.destroyForcibly();
-        }
+    void stopNodes() throws Exception {
+        new CommandProcesses(directory).killNodeProcesses();
     }
 
     @Test

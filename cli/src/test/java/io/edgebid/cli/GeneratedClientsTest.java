@@ -59,8 +59,8 @@ class GeneratedClientsTest {
     }
 
     @AfterAll
-    static void stopCity() throws IOException {
-        new CommandProcesses(directory).listNodeProcesses().forEach(ProcessHandle::destroyForcibly);
+    static void stopCity() throws Exception {
+        new CommandProcesses(directory).killNodeProcesses();
     }
 
     /** Last, since it ends the quorum of site b. */

@@ -1,5 +1,6 @@
 package io.edgebid.cli;
 
+import static io.edgebid.cli.CommandProcesses.waitForValue;
 import static io.edgebid.cli.CommandProcesses.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -198,11 +199,12 @@ class InstalledCityIT {
     /** Waits until every task runs. */
     private Map<String, Long> readFencingTokens() throws Exception {
         SiteClient client = createClient();
-        waitUntil(
+        List<TaskStatus> runningTasks = waitForValue(
                 "all tasks run",
-                () -> client.listTasks().join().stream()
+                () -> client.listTasks().join(),
+                tasks -> tasks.stream()
                         .allMatch(task -> task.state() == TaskState.RUNNING && city.sites.containsKey(task.site())));
-        return client.listTasks().join().stream().collect(Collectors.toMap(TaskStatus::id, TaskStatus::fencingToken));
+        return runningTasks.stream().collect(Collectors.toMap(TaskStatus::id, TaskStatus::fencingToken));
     }
 
     private SiteClient createClient() throws IOException {

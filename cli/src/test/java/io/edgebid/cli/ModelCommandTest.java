@@ -29,8 +29,8 @@ class ModelCommandTest {
     Path directory;
 
     @AfterEach
-    void stopCity() throws IOException {
-        new CommandProcesses(directory).listNodeProcesses().forEach(ProcessHandle::destroyForcibly);
+    void stopCity() throws Exception {
+        new CommandProcesses(directory).killNodeProcesses();
     }
 
     @Test

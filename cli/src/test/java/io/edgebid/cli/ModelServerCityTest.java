@@ -1,5 +1,6 @@
 package io.edgebid.cli;
 
+import static io.edgebid.cli.CommandProcesses.waitForValue;
 import static io.edgebid.cli.CommandProcesses.waitUntil;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -14,7 +15,6 @@ import io.edgebid.client.ClientTransport;
 import io.edgebid.client.SiteClient;
 import io.edgebid.lab.cluster.ClusterManifest;
 import io.edgebid.testing.Prerequisites;
-import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -69,9 +69,9 @@ class ModelServerCityTest {
     }
 
     @AfterEach
-    void stopCity() throws IOException {
+    void stopCity() throws Exception {
         if (consumer != null) {
-            commands.listNodeProcesses().forEach(ProcessHandle::destroyForcibly);
+            commands.killNodeProcesses();
             consumer.close();
         }
         transport.close();
@@ -119,11 +119,12 @@ class ModelServerCityTest {
     }
 
     private TaskStatus waitForResultAfter(long previousToken) throws Exception {
-        waitUntil(
+        return waitForValue(
                 "an execution after " + previousToken + " is ready and has a result",
-                () -> !results.isEmpty()
-                        && results.getLast().fencingToken() > previousToken
-                        && origin.getTask(TASK).join().ready());
-        return origin.getTask(TASK).join();
+                () -> origin.getTask(TASK).join(),
+                status -> status.ready()
+                        && status.fencingToken() > previousToken
+                        && !results.isEmpty()
+                        && results.getLast().fencingToken() > previousToken);
     }
 }

@@ -1,5 +1,6 @@
 package io.edgebid.cli;
 
+import static io.edgebid.cli.CommandProcesses.waitForValue;
 import static io.edgebid.cli.CommandProcesses.waitUntil;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -139,8 +140,7 @@ class NodeTroubleTest {
         sendRequest("POST", "/v1/tasks", """
                 {"id": "%s", "kind": "camera", "model": "model", "accelerator_slots": 0, "memory_mib": 1,
                  "uplink_mbps": 1, "latency_limit_ms": 50, "duration_s": 3600}""".formatted(id));
-        waitUntil(id + " is ready", () -> getStatus(id).ready());
-        return getStatus(id);
+        return waitForValue(id + " is ready", () -> getStatus(id), TaskStatus::ready);
     }
 
     private TaskStatus getStatus(String id) throws Exception {

@@ -65,8 +65,8 @@ class OutageTest {
     }
 
     @AfterEach
-    void stopCity() throws IOException {
-        commands.listNodeProcesses().forEach(ProcessHandle::destroyForcibly);
+    void stopCity() throws Exception {
+        commands.killNodeProcesses();
         consumer.close();
         transport.close();
     }

@@ -2,7 +2,6 @@ package io.edgebid.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.AfterEach;
@@ -22,8 +21,8 @@ class PolicyCommandsTest {
     Path directory;
 
     @AfterEach
-    void stopNodes() throws IOException {
-        new CommandProcesses(directory).listNodeProcesses().forEach(ProcessHandle::destroyForcibly);
+    void stopNodes() throws Exception {
+        new CommandProcesses(directory).killNodeProcesses();
     }
 
     @Test

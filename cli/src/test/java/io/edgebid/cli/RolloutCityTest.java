@@ -43,9 +43,9 @@ class RolloutCityTest {
     private SiteClient origin;
 
     @AfterEach
-    void stopCity() throws IOException {
+    void stopCity() throws Exception {
         if (observer != null) {
-            commands.listNodeProcesses().forEach(ProcessHandle::destroyForcibly);
+            commands.killNodeProcesses();
             observer.close();
         }
         transport.close();

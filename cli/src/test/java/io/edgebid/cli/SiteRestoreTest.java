@@ -1,6 +1,7 @@
 package io.edgebid.cli;
 
 import static io.edgebid.cli.CommandProcesses.runInProcess;
+import static io.edgebid.cli.CommandProcesses.waitForValue;
 import static io.edgebid.cli.CommandProcesses.waitUntil;
 import static java.nio.file.attribute.PosixFilePermission.OWNER_READ;
 import static java.nio.file.attribute.PosixFilePermission.OWNER_WRITE;
@@ -23,6 +24,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Predicate;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -162,22 +164,29 @@ class SiteRestoreTest {
 
     /** Site b accepts the task only under a lease generation above all that it has seen. */
     private void moveTask() throws Exception {
-        recordFencingToken();
-        for (String site : List.of("b", "a", "b")) {
+        TaskStatus task = recordReadyTask(_ -> true);
+        for (String site : task.site().equals("a") ? List.of("b", "a", "b") : List.of("a", "b", "a", "b")) {
+            long sourceToken = task.fencingToken();
             waitUntil(
-                    "the task is at " + site,
+                    "site " + site + " has won the task",
                     () -> site.equals(client.offloadTask(TASK_ID).join().site()));
-            recordFencingToken();
+            // An offload is answered while its source is still ready.
+            task = recordReadyTask(site::equals);
+            assertThat(task.fencingToken()).isGreaterThan(sourceToken);
         }
     }
 
     private long recordFencingToken() throws Exception {
-        waitUntil("the task is ready", () -> {
-            TaskStatus task = client.getTask(TASK_ID).join();
-            return task.state() == TaskState.RUNNING && task.ready();
-        });
-        fencingTokens.add(client.getTask(TASK_ID).join().fencingToken());
-        return fencingTokens.getLast();
+        return recordReadyTask(_ -> true).fencingToken();
+    }
+
+    private TaskStatus recordReadyTask(Predicate<String> isExpectedSite) throws Exception {
+        TaskStatus task = waitForValue(
+                "the task is ready at the expected site",
+                () -> client.getTask(TASK_ID).join(),
+                status -> status.state() == TaskState.RUNNING && status.ready() && isExpectedSite.test(status.site()));
+        fencingTokens.add(task.fencingToken());
+        return task;
     }
 
     private void startSite() throws IOException {

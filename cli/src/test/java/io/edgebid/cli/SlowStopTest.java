@@ -1,5 +1,6 @@
 package io.edgebid.cli;
 
+import static io.edgebid.cli.CommandProcesses.waitForValue;
 import static io.edgebid.cli.CommandProcesses.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -160,11 +161,11 @@ class SlowStopTest {
     }
 
     private List<TaskStatus> awaitNewExecutions() throws Exception {
-        waitUntil(
+        return waitForValue(
                 "each task is ready under a new token",
-                () -> origin.listTasks().join().stream()
+                () -> origin.listTasks().join(),
+                tasks -> tasks.stream()
                         .allMatch(task ->
                                 task.ready() && task.fencingToken() > tokensByTaskId.getOrDefault(task.id(), 0L)));
-        return origin.listTasks().join();
     }
 }

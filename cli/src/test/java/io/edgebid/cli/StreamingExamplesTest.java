@@ -6,7 +6,6 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.edgebid.testing.Prerequisites;
 import java.io.File;
-import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -54,8 +53,8 @@ class StreamingExamplesTest {
     }
 
     @AfterEach
-    void stopCity() throws IOException {
-        new CommandProcesses(directory).listNodeProcesses().forEach(ProcessHandle::destroyForcibly);
+    void stopCity() throws Exception {
+        new CommandProcesses(directory).killNodeProcesses();
     }
 
     @Test
