@@ -19,8 +19,6 @@ import java.util.function.Consumer;
  * down by itself when processors are busy and handshakes do not delay Raft heartbeats (journal/transport.md).
  */
 final class DialScheduler {
-    /** The backoff doubles with each attempt, and reaches its maximum at this one. */
-    private static final int MAX_BACKOFF_ATTEMPT = 3;
     // How long each phase of a dial counts as concurrent, so that unreachable or paused peers cannot block the others.
     private static final long CONNECT_PERMIT_NANOS = MILLISECONDS.toNanos(50);
     private static final long HANDSHAKE_PERMIT_NANOS = MILLISECONDS.toNanos(1000);
@@ -33,20 +31,29 @@ final class DialScheduler {
     private static final long MAX_BACKGROUND_PAUSE_NANOS = MILLISECONDS.toNanos(500);
 
     private enum Priority {
-        IN_SITE(100, Integer.MAX_VALUE),
-        FRAMES_QUEUED(250, 4),
-        BACKGROUND(5000, 1);
+        IN_SITE(25, 100, Integer.MAX_VALUE),
+        /** Has not been connected since this node started. It dials this node when it starts (journal/full-size-runs.md). */
+        ABSENT_IN_SITE(25, 1600, Integer.MAX_VALUE),
+        FRAMES_QUEUED(62, 250, 4),
+        BACKGROUND(1250, 5000, 1);
+
+        /** The backoff doubles with each attempt, up to its maximum. */
+        final long minBackoffNanos;
 
         final long maxBackoffNanos;
         final int maxConcurrentDialCount;
 
-        Priority(long maxBackoffMillis, int maxConcurrentDialCount) {
+        Priority(long minBackoffMillis, long maxBackoffMillis, int maxConcurrentDialCount) {
+            this.minBackoffNanos = MILLISECONDS.toNanos(minBackoffMillis);
             this.maxBackoffNanos = MILLISECONDS.toNanos(maxBackoffMillis);
             this.maxConcurrentDialCount = maxConcurrentDialCount;
         }
 
-        static Priority of(PeerLink peer) {
-            return peer.isInSite() ? IN_SITE : peer.hasQueuedFrames() ? FRAMES_QUEUED : BACKGROUND;
+        static Priority of(PeerLink peer, DialHistory history) {
+            if (peer.isInSite()) {
+                return history.wasConnected ? IN_SITE : ABSENT_IN_SITE;
+            }
+            return peer.hasQueuedFrames() ? FRAMES_QUEUED : BACKGROUND;
         }
     }
 
@@ -57,6 +64,7 @@ final class DialScheduler {
         double backoffFraction;
 
         boolean inProgress;
+        boolean wasConnected;
     }
 
     private final EventLoop loop;
@@ -114,6 +122,7 @@ final class DialScheduler {
 
     void onDisconnected(PeerLink peer) {
         DialHistory history = getHistory(peer);
+        history.wasConnected = true;
         if (loop.nanoTime() - history.lastAttemptNanos > STABLE_CONNECTION_NANOS) {
             history.attemptCount = 0;
         }
@@ -153,7 +162,7 @@ final class DialScheduler {
             return;
         }
         DialHistory history = getHistory(peer);
-        history.attemptCount = Math.min(history.attemptCount + 1, MAX_BACKOFF_ATTEMPT);
+        history.attemptCount = Math.min(history.attemptCount + 1, Short.SIZE);
         history.lastAttemptNanos = nowNanos;
         history.backoffFraction = ThreadLocalRandom.current().nextDouble(0.25, 1);
         history.inProgress = true;
@@ -168,14 +177,14 @@ final class DialScheduler {
     }
 
     private long computeDueTime(PeerLink peer, long nowNanos) {
-        Priority priority = Priority.of(peer);
+        DialHistory history = getHistory(peer);
+        Priority priority = Priority.of(peer, history);
         if (permitExpiryNanos.size() >= priority.maxConcurrentDialCount) {
             return nowNanos + CONNECT_PERMIT_NANOS;
         }
-        DialHistory history = getHistory(peer);
         long backoffNanos = history.attemptCount == 0
                 ? 0
-                : priority.maxBackoffNanos >> (MAX_BACKOFF_ATTEMPT - history.attemptCount);
+                : Math.min(priority.maxBackoffNanos, priority.minBackoffNanos << (history.attemptCount - 1));
         long dueNanos = history.lastAttemptNanos + (long) (backoffNanos * history.backoffFraction);
         return priority == Priority.BACKGROUND ? Math.max(dueNanos, backgroundResumeNanos) : dueNanos;
     }

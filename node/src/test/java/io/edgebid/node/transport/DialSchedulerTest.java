@@ -64,6 +64,7 @@ class DialSchedulerTest {
     void retriesWithBoundedBackoffUntilNoLongerKept(String site, int maxBackoffMillis) {
         PeerLink peer = createPeer(site);
         scheduler.setKeptPeers(List.of(peer));
+        scheduler.onDisconnected(peer);
         for (int attempt = 1; attempt <= 50; attempt++) {
             for (int millis = 0; millis < maxBackoffMillis && dials.size() < attempt; millis++) {
                 loop.advanceMillis(1);
@@ -76,6 +77,30 @@ class DialSchedulerTest {
         scheduler.setKeptPeers(List.of());
         loop.advanceMillis(60_000);
         assertThat(dials).hasSize(50);
+    }
+
+    @Test
+    void dialsASiteNodeRarelyUntilItHasBeenConnected() {
+        PeerLink peer = createPeer("local");
+        scheduler.setKeptPeers(List.of(peer));
+        // Each backoff is between a quarter and all of its maximum, which is 1,600 ms and then 100.
+        assertThat(countFailedDials(peer, 16_000)).isBetween(10, 50);
+
+        scheduler.onDisconnected(peer);
+
+        assertThat(countFailedDials(peer, 16_000)).isGreaterThan(150);
+    }
+
+    private int countFailedDials(PeerLink peer, int durationMillis) {
+        int dialCount = 0;
+        for (int millis = 0; millis < durationMillis; millis++) {
+            loop.advanceMillis(1);
+            if (dials.remove(peer)) {
+                dialCount++;
+                scheduler.onDialEnded(peer);
+            }
+        }
+        return dialCount;
     }
 
     private PeerLink createPeer(String site) {
