@@ -142,3 +142,10 @@ Four mutations moved from seeds to a directed test, which was seen to fail with 
 | `worker-ignores-command-order` | 77 and 2266 of 1..2800 fail, where the script needs three |
 | `recovery-ignores-missing-voters` | None of 1..400. A later check now blocks the same case, so the mutation was replaced by one of the required count |
 | `blob-not-synced`, `periodic-blob-every-minute` | Only a city in an upgrade still uses blobs |
+
+## Running the directed tests
+
+A mutation with `covered-by` was only checked by its author, once: the runner printed "left to" and the test's name, so a test that later stopped
+catching it would have gone unnoticed. The runner now starts that class with JUnit's console launcher and the mutated file first on the class path,
+and once without it, since a wrong class path would also fail. All 19 were detected, in 5 minutes on four cores with the build.
+Maven with a mutated source tree was rejected: it compiles a whole module for each mutation.
