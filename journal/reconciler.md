@@ -80,7 +80,7 @@ about 20 bytes of scalars more, but each would need its own replay. A diff of se
 
 Five of 3,200 new seeds failed, on three builds. Two did by an error of the laboratory. In 710281 a recall took over a stalled preparation, and the checker saw a loaded model and so nothing to prepare. It now asks whether the
 model was loaded when the winner was reserved. Seed 711493 ended 0.2 s into a cutover, so a run now waits after a stop as it does after a start. The other three came after the state store.
-Seed 712786 still fails: it [loses a final state](state-store.md#what-is-left). Seeds 712589 (`move_overdue`) and 712981 (`task_lost`) fail on b8e21fe1 and pass on a2dca23f, perhaps only because the runs differ.
+They were [two bugs of the store](state-store.md#wrong-guesses), and in 712981 a run that ended while a requested move waited for its large state.
 A seed costs 1.7 processor-seconds, and the aim of 20,000 is still open.
 
 ## Two rules fewer

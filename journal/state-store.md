@@ -49,20 +49,21 @@ Release 0.5.0 was not measured again beside them.
 - **One witness is enough for a final state.** It may be the one that the origin cannot reach, and no later state follows. A final state goes to all of them.
 - **A final state can wait for the next sync, a second later.** It can if another machine has it. A node that is cut off and then killed lost it, so its own node syncs within 200 ms.
 - **A copy that the checkpoint does not list is garbage.** After a restore it is the only one. It goes only while the task works.
+- **The holders of a state are the nodes that its source sends it to.** In seed 712786, the source's site lost power 0.8 s after a stop. Both replicas lost the final state, and the source came back with a stale disk.
+  The winner had synced it, but crashed before it saved a state of its own, so no later start asked it. Now a ledger adds each machine that it tells to start from the state.
+  Syncing a final state within 200 ms on every holder was tried first. It only narrows the window, and multiplies the syncs of a burst by five.
+- **A silent holder at the origin is worth 60 s.** It is if the alternative is to start again. A power cut in a cutover left a task pending for a minute to save 4 s of work, so such a start now waits for 3 s.
+- **A store answers.** One whose writes block let a preparation run into its deadline, and the start then waited for ever. The worker now pings the store's thread while a restore is open.
+- **An unheard node is upgraded.** In seed 712589, a new leader put a task in the store before it had heard its node without one, and every move was then refused. It now inherits that knowledge.
+  The opposite default would send every task that a new leader recovers to the blob route, which has no room for a state over 1 MiB. A site that restarts whole during an upgrade still has nothing to inherit.
 
 ## What is left
 
 - **Delete the blob route** once release 0.5.0 is no longer a peer: `node/blob` but for reading old files, `CheckpointGate`, `BlobReplicator`, `FallbackStates`, `LostBlobs`, `StateFetches`, and the tests marked `@BlobRoute`.
   It is also what a state of up to 1 MiB takes when its own node's store is full or frozen, so that needs another answer first.
-- **A power cut just after a stop can lose the final state.** In seed 712786, the source's site lost power 0.8 s after a stop. Both replicas lost the final state, and the source came back with a stale disk.
-  The winner had synced it, but crashed before it saved a state of its own, so no checkpoint listed it as a holder. The task then returned to its origin, and continued from the previous state.
-  Calling `expediteCommit` in `TaskStates.addState` narrows the window to 200 ms. The origin should also add the winner to the checkpoint's holders when it commits the epoch.
-- **A power cut just after a stop costs 60 s.** The replicas lose the final state that they have not synced, and the start waits for the source's machine if that stays down.
-  `Fetch.computeTimeoutNanos` should wait only 3 s once a holder offers a state that is at most 10 s older, which is all that a crash promises.
 - **A state that changes wholly crosses the link twice**: once for the preparation, and once after the stop. The source knows that (`ChangeMeter`), and should say so in its offer. The winner can then skip the first copy, unless its restore needs one.
   The machines of a site also take their turns independently, so such gaps grow with their number.
 - **A task whose first large state has no second copy yet is moved unprepared.** Its status should tell the origin that one is coming.
-- A node whose file system blocks writes cannot start a task with a large state, and nothing moves that task on.
 - The simulator keeps every byte of every copy. `ChunkFormat` can scale states down, as the store's own tests do, but the simulated network and disks do not charge for the nominal size yet.
 - The node's warm-up does not run the store.
 - The copies of a task that runs nowhere are not repaired once its last node has restarted.

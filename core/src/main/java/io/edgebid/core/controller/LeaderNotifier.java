@@ -64,8 +64,10 @@ final class LeaderNotifier {
         if (summaryDue) {
             summaryNanos = context.getNowNanos();
             summarizedVoters = voters;
-            voterNotice =
-                    notice.toBuilder().addAllPeers(components.peers.summarize()).build();
+            voterNotice = notice.toBuilder()
+                    .addAllPeers(components.peers.summarize())
+                    .addAllNodesWithoutStateStore(components.workers.listNodesWithoutStateStore())
+                    .build();
         }
         // A voter that shuts down waits for a notice that it is not needed.
         boolean anyLeaving =

@@ -76,6 +76,7 @@ public final class SiteController {
                 inherited.getPeerWaitEnded() || inherited.getReady(),
                 unixMillisClock);
         this.components = new Components(context, policy, inherited.getPeersList(), quorum, unixMillisClock);
+        components.workers.inheritNodesWithoutStateStore(inherited.getNodesWithoutStateStoreList());
         this.dispatcher = new MessageDispatcher(context, components);
         this.views = new SiteViews(context, components, quorum);
         this.requestHandler = new RequestHandler(context, components, views);

@@ -11,6 +11,7 @@ import io.edgebid.core.ledger.CapacityProjection;
 import io.edgebid.core.ledger.ReservationTable;
 import io.edgebid.core.model.FencingToken;
 import io.edgebid.core.model.ResourcesByMachine;
+import io.edgebid.core.model.StateReferences;
 import io.edgebid.core.model.Timing;
 import io.edgebid.core.negotiation.ClaimTable;
 import io.edgebid.core.proto.Announcement;
@@ -87,6 +88,10 @@ final class RestartPlanner {
                 && !backoff.isWaiting(reservation)) {
             evictedHoldIds.remove(reservation.getHoldId());
             reservation.setExecutionId(context.generateId()).setStartCount(reservation.getStartCount() + 1);
+            if (reservation.getCheckpoint().hasStored()) {
+                reservation.setCheckpoint(StateReferences.addHolder(
+                        reservation.getCheckpoint(), context.getSite(), reservation.getMachine()));
+            }
         }
     }
 

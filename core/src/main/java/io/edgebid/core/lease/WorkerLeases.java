@@ -213,6 +213,18 @@ public final class WorkerLeases {
                 && sessionsByNode.values().stream().noneMatch(session -> session.lacksStateStore);
     }
 
+    public List<Integer> listNodesWithoutStateStore() {
+        return sessionsByNode.values().stream()
+                .filter(session -> session.lacksStateStore)
+                .map(session -> session.node)
+                .toList();
+    }
+
+    /** Takes what the previous leader knew, until those nodes report. */
+    public void inheritNodesWithoutStateStore(List<Integer> nodes) {
+        sessionsByNode.forEach((node, session) -> session.lacksStateStore = nodes.contains(node));
+    }
+
     /** Returns whether the machine has had time to answer this leader and has not. */
     public boolean isSilent(int machine) {
         return !isResponsive(sessionsByMachine.get(machine))

@@ -37,7 +37,7 @@ public final class Checkpoints {
     public static final long MAX_COPY_DELAY = Timing.fromMillis(5000);
 
     /** What a crash may lose. */
-    private static final long MAX_LOSS_MS = 10_000;
+    public static final long MAX_LOSS_MS = 10_000;
 
     /** A running time is stored this often even without a new state, since only a leader's memory has it in between. */
     private static final long RUNNING_TIME_INTERVAL_MS = 7000;

@@ -1,5 +1,7 @@
 package io.edgebid.core.model;
 
+import io.edgebid.core.proto.Checkpoint;
+import io.edgebid.core.proto.StateHolder;
 import io.edgebid.core.proto.StateReference;
 import io.edgebid.core.proto.StoredState;
 import java.util.Comparator;
@@ -10,6 +12,9 @@ import org.jspecify.annotations.Nullable;
 public final class StateReferences {
     private static final Comparator<StateReference> ORDER = Comparator.comparingLong(StateReference::getFencingToken)
             .thenComparingLong(StateReference::getSequenceNumber);
+
+    /** Above what a plan selects and an earlier execution leaves. */
+    public static final int MAX_HOLDER_COUNT = 16;
 
     private StateReferences() {}
 
@@ -43,6 +48,28 @@ public final class StateReferences {
                 && (expected.getIsFinal()
                         || Timing.fromMillis((double) expected.getRunningTimeMs() - available.getRunningTimeMs())
                                 > Checkpoints.MAX_COPY_DELAY);
+    }
+
+    /**
+     * Returns {@code checkpoint} with the node of {@code machine} among the holders of its stored state, if it has one. A machine
+     * that starts from a state has it, and may be the only one that still does before its execution has saved another.
+     */
+    public static Checkpoint addHolder(Checkpoint checkpoint, Site site, int machine) {
+        if (!checkpoint.hasStored() || machine >= site.machines().size()) {
+            return checkpoint;
+        }
+        StateHolder holder = StateHolder.newBuilder()
+                .setSite(site.id())
+                .setNode(site.machines().get(machine).node())
+                .build();
+        if (checkpoint.getStored().getHoldersList().contains(holder)) {
+            return checkpoint;
+        }
+        StoredState.Builder stored = checkpoint.getStored().toBuilder();
+        if (stored.getHoldersCount() >= MAX_HOLDER_COUNT) {
+            stored.removeHolders(MAX_HOLDER_COUNT - 1);
+        }
+        return checkpoint.toBuilder().setStored(stored.addHolders(holder)).build();
     }
 
     public static List<NodeId> decodeHolders(StoredState stored) {

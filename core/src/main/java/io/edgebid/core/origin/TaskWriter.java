@@ -2,7 +2,9 @@ package io.edgebid.core.origin;
 
 import io.edgebid.core.leader.LeaderContext;
 import io.edgebid.core.model.Checkpoints;
+import io.edgebid.core.model.StateReferences;
 import io.edgebid.core.proto.LedgerRecord;
+import io.edgebid.core.proto.Placement;
 import io.edgebid.core.proto.TaskRecord;
 
 /** The only writer of task records. Their events and forwarding uplink commit together with them. */
@@ -19,6 +21,13 @@ final class TaskWriter {
 
     TaskRecord saveTask(TaskRecord.Builder builder) {
         forwarding.update(builder);
+        if (builder.hasPlacement() && builder.getCheckpoint().hasStored()) {
+            Placement placement = builder.getPlacement();
+            builder.setCheckpoint(StateReferences.addHolder(
+                    builder.getCheckpoint(),
+                    context.getDirectory().getSiteOrAbsent(placement.getSite()),
+                    placement.getMachine()));
+        }
         TaskRecord previous =
                 context.getLedger().getTasks().findById(builder.getSpec().getId());
         if (previous != null

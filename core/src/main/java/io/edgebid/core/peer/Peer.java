@@ -138,8 +138,10 @@ public final class Peer {
         return positions;
     }
 
-    /** Takes the positions that an earlier leader of this site has heard. */
-    void inheritPositions(PeerSummary summary) {
+    /** Takes what an earlier leader of this site has heard in the peer's envelopes. */
+    void inheritSummary(PeerSummary summary) {
+        formatVersion = summary.getFormatVersion();
+        lacksStateStore = summary.getLacksStateStore();
         summary.getUncheckedPositionsList().forEach(position -> positions.recordPosition(position, Timing.NEVER));
         positions.recordPosition(summary.getPosition(), Timing.NEVER);
         groupNonce = summary.getPosition().getGroupNonce();
@@ -147,10 +149,6 @@ public final class Peer {
 
     int getFormatVersion() {
         return formatVersion;
-    }
-
-    void setFormatVersion(int version) {
-        formatVersion = version;
     }
 
     void setModels(@Nullable ModelSupport newModels) {

@@ -38,8 +38,7 @@ public final class PeerTable {
             if (context.getDirectory().containsSite(summary.getSite())) {
                 Peer peer = getPeer(summary.getSite());
                 peer.setRoute(summary.getLeader(), summary.getVotersList());
-                peer.setFormatVersion(summary.getFormatVersion());
-                peer.inheritPositions(summary);
+                peer.inheritSummary(summary);
                 peer.getRtt().importWindowMicros(summary.getRttSamplesMicrosList());
                 if (summary.getCandidate()) {
                     candidates.add(peer);
@@ -119,6 +118,7 @@ public final class PeerTable {
                         .addAllVoters(peer.getVoters())
                         .addAllRttSamplesMicros(peer.getRtt().exportWindowMicros())
                         .setFormatVersion(peer.getFormatVersion())
+                        .setLacksStateStore(peer.lacksStateStore())
                         .setPosition(peer.getPositions().getCurrent())
                         .addAllUncheckedPositions(peer.getPositions().getUnchecked())
                         .setCandidate(candidateSet.contains(peer))

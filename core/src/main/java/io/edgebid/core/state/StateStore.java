@@ -60,6 +60,9 @@ public interface StateStore {
      */
     void startCutover(StateKey key, MovingTask task);
 
+    /** Runs {@code onReply} once the store has taken every earlier call. It does not while its disk blocks a read or a write. */
+    void sendPing(Runnable onReply);
+
     /** Deletes this node's copy and plan. */
     void removeState(StateKey key);
 }

@@ -46,11 +46,23 @@ final class StateRestore {
         this.holdId = holdId;
     }
 
-    /**
-     * Replaces any earlier request, whose callback then never runs.
-     *
-     */
+    /** Replaces any earlier request, whose callback then never runs. */
     void restoreState(Assignment assignment, ObjLongConsumer<Result> onEnded) {
+        ObjLongConsumer<Result> finish = (result, nowNanos) -> {
+            requestCount++;
+            states.getWatchdog().removeRestore(this);
+            onEnded.accept(result, nowNanos);
+        };
+        states.getWatchdog()
+                .addRestore(
+                        this,
+                        () -> finish.accept(
+                                describeFailure(assignment.getCheckpoint(), "its state store's disk is blocked"),
+                                states.getNowNanos()));
+        fetchState(assignment, finish);
+    }
+
+    private void fetchState(Assignment assignment, ObjLongConsumer<Result> onEnded) {
         long requestId = ++requestCount;
         Consumer<Result> finish = result -> onEnded.accept(result, states.getNowNanos());
         Checkpoint checkpoint = assignment.getCheckpoint();
@@ -78,7 +90,7 @@ final class StateRestore {
                             "its checkpoint of %d bytes is lost: %s"
                                     .formatted(stored.getState().getSizeBytes(), failure.message()),
                             ""));
-                case StateResult.Failure failure -> finish.accept(describeFailure(checkpoint, failure));
+                case StateResult.Failure failure -> finish.accept(describeFailure(checkpoint, failure.message()));
             }
         });
         // Only now, so that the transfer continues.
@@ -87,6 +99,7 @@ final class StateRestore {
 
     void close() {
         requestCount++;
+        states.getWatchdog().removeRestore(this);
         fetchCanceller.run();
         executor.releaseStateFile(holdId);
     }
@@ -99,11 +112,7 @@ final class StateRestore {
         try {
             taskFile = executor.findStateFile(assignment, fetched.getSizeBytes());
         } catch (StateFileException e) {
-            onEnded.accept(
-                    describeFailure(
-                            checkpoint,
-                            new StateResult.Failure(StateResult.Reason.FILE_ERROR, String.valueOf(e.getMessage()))),
-                    states.getNowNanos());
+            onEnded.accept(describeFailure(checkpoint, String.valueOf(e.getMessage())), states.getNowNanos());
             return;
         }
         MemoryStateFile memory = new MemoryStateFile(ByteString.EMPTY);
@@ -135,15 +144,15 @@ final class StateRestore {
                 }
                 // The store has dropped its copy, so another holder's is fetched.
                 case StateResult.Failure failure
-                when failure.reason() == StateResult.Reason.CORRUPT -> restoreState(assignment, onEnded);
+                when failure.reason() == StateResult.Reason.CORRUPT -> fetchState(assignment, onEnded);
                 case StateResult.Failure failure ->
-                    onEnded.accept(describeFailure(checkpoint, failure), states.getNowNanos());
+                    onEnded.accept(describeFailure(checkpoint, failure.message()), states.getNowNanos());
             }
         });
     }
 
-    private static Result describeFailure(Checkpoint checkpoint, StateResult.Failure failure) {
-        return new Result(checkpoint, null, "", "its machine cannot get its state: " + failure.message());
+    private static Result describeFailure(Checkpoint checkpoint, String cause) {
+        return new Result(checkpoint, null, "", "its machine cannot get its state: " + cause);
     }
 
     private static Checkpoint describeState(Checkpoint requested, StoredState stored) {

@@ -40,9 +40,6 @@ import org.jspecify.annotations.Nullable;
  * no single crash loses a state that a ledger names.
  */
 final class StateSaver {
-    /** Above what a plan selects and an earlier execution leaves. */
-    static final int MAX_HOLDER_COUNT = 16;
-
     /** Between two copies of a file that its task announces more often. */
     private static final long UPLOAD_INTERVAL = Timing.fromMillis(3000);
 
@@ -376,7 +373,7 @@ final class StateSaver {
             earlierHolders = List.of();
         }
         // A long cut must not keep an entry for each save. The oldest dates the delay.
-        if (unreplicated.size() > MAX_HOLDER_COUNT) {
+        if (unreplicated.size() > StateReferences.MAX_HOLDER_COUNT) {
             Saved oldest = unreplicated.removeFirst();
             unreplicated.removeFirst();
             unreplicated.addFirst(oldest);
@@ -413,7 +410,7 @@ final class StateSaver {
         return Stream.of(Stream.of(states.getSelector().self()), replicas, earlierHolders.stream())
                 .flatMap(nodes -> nodes)
                 .distinct()
-                .limit(MAX_HOLDER_COUNT)
+                .limit(StateReferences.MAX_HOLDER_COUNT)
                 .map(node -> StateHolder.newBuilder()
                         .setSite(node.site())
                         .setNode(node.index())

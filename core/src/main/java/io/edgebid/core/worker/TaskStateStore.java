@@ -29,6 +29,7 @@ public final class TaskStateStore {
     private static final int MAX_IDLE_COPY_COUNT = 256;
 
     private final StateStore store;
+    private final StoreWatchdog watchdog;
     private final LongSupplier clock;
     private final LongSupplier secrets;
     private final Supplier<ReplicaSelector> selectors;
@@ -48,6 +49,7 @@ public final class TaskStateStore {
     public TaskStateStore(
             StateStore store, LongSupplier clock, LongSupplier secrets, Supplier<ReplicaSelector> selectors) {
         this.store = store;
+        this.watchdog = new StoreWatchdog(store);
         this.clock = clock;
         this.secrets = secrets;
         this.selectors = selectors;
@@ -60,6 +62,10 @@ public final class TaskStateStore {
 
     StateStore getStore() {
         return store;
+    }
+
+    StoreWatchdog getWatchdog() {
+        return watchdog;
     }
 
     long getNowNanos() {

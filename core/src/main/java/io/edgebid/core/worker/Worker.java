@@ -123,6 +123,9 @@ public final class Worker {
         models.step(nowNanos);
         executions.step(nowNanos);
         preparations.step(nowNanos);
+        if (states != null) {
+            states.getWatchdog().step();
+        }
         markLateResults(nowNanos);
         saved.step(nowNanos);
         if (evacuation != null && !mayEvacuate(evacuation, nowNanos)) {

@@ -71,11 +71,12 @@ public record Move(
     }
 
     /**
-     * Returns whether {@code timeUs} is between the suspension of an automatic move's source and the start of its target,
-     * and these are at most {@link DurabilityCheck#MAX_RETRY_US} apart.
+     * Returns whether {@code timeUs} is between the suspension of a planned move's source and the start of its target, and
+     * these are at most {@link DurabilityCheck#MAX_RETRY_US} apart.
      */
-    public boolean isAutomaticHandoverAt(long timeUs) {
-        return isAutomatic()
+    public boolean isHandoverAt(long timeUs) {
+        return cause != null
+                && cause != Cause.RECOVERY
                 && source.stopReason() == Reason.SUSPENDED
                 && source.stopUs() <= timeUs
                 && timeUs < target.startUs()

@@ -226,6 +226,12 @@ public final class SimulatedNode {
         diskStallEndNanos = city.getEvents().getNowNanos() + durationNanos;
     }
 
+    /** Blocks or releases the thread of this process's state store. */
+    public void setStateStoreBlocked(boolean blocked) {
+        reportEvent(blocked ? "state store blocked" : "state store released");
+        process.storeLoop.setBlocked(blocked);
+    }
+
     /** Applies to this and later processes, until it is replaced. */
     public void setSlowdown(Slowdown newSlowdown) {
         if (!slowdown.equals(newSlowdown)) {
@@ -289,10 +295,11 @@ public final class SimulatedNode {
 
     void receiveFrame(Transmission transmission) {
         Node node = process.node;
+        StoreLoop storeLoop = process.storeLoop;
         long arrivalNanos = process.loop.nanoTime();
         process.loop.dispatch(() -> {
             if (transmission.frame().hasStateTransfer()) {
-                node.receiveStateFrame(transmission.sender(), transmission.frame());
+                storeLoop.runTask(() -> node.receiveStateFrame(transmission.sender(), transmission.frame()));
             } else {
                 node.receive(transmission.sender(), transmission.frame(), arrivalNanos);
             }
@@ -321,6 +328,7 @@ public final class SimulatedNode {
     /** One process lifetime. */
     private final class NodeProcess implements Network, EmulatedDisk.Environment {
         final VirtualLoop loop = new VirtualLoop(city.getEvents(), random, this::handleFatalError);
+        final StoreLoop storeLoop = new StoreLoop(loop);
         final Set<Consumer<ClientReply>> openCalls = new LinkedHashSet<>();
         final List<Runnable> reloadListeners = new ArrayList<>();
         final Node node;
@@ -341,7 +349,8 @@ public final class SimulatedNode {
                 hardware.applyPrefillRates(simulated, city.getDirectory().listMachines(getId()));
             });
             StatePlatform statePlatform = hasStateStore
-                    ? new StatePlatform(loop, this, ChunkFormat.STANDARD, stateStoreBytes, platform.random()::nextLong)
+                    ? new StatePlatform(
+                            storeLoop, this, ChunkFormat.STANDARD, stateStoreBytes, platform.random()::nextLong)
                     : null;
             node = new Node(settings, platform, statePlatform, executor, recorder);
             loop.dispatch(() -> loop.block(bootDelayNanos + 1));

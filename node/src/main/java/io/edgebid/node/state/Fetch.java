@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * others if that is late, or if a crash may have left any of them with the newest state.
  */
 final class Fetch {
-    /** A holder at the origin may be restarting with the only copy. */
+    /** A holder at the origin may be restarting with the only copy. Not for a loss that a crash is allowed. */
     private static final long ORIGIN_HOLDER_TIMEOUT = Timing.fromMillis(60_000);
 
     private record Offer(@Nullable StateReference newest, boolean downloading, long receivedNanos) {}
@@ -144,9 +144,12 @@ final class Fetch {
             return Timing.OUTAGE_TIMEOUT;
         }
         // If the whole origin is silent, this node may be the one that is cut off.
-        return isAtOrigin(context.self()) || offers.keySet().stream().anyMatch(this::isAtOrigin)
-                ? ORIGIN_HOLDER_TIMEOUT
-                : Long.MAX_VALUE;
+        if (!isAtOrigin(context.self()) && offers.keySet().stream().noneMatch(this::isAtOrigin)) {
+            return Long.MAX_VALUE;
+        }
+        boolean recent = local != null
+                && request.expected().getRunningTimeMs() - local.getRunningTimeMs() <= Checkpoints.MAX_LOSS_MS;
+        return recent ? Timing.OUTAGE_TIMEOUT : ORIGIN_HOLDER_TIMEOUT;
     }
 
     /** Of equal offers, prefers the current source's, and then the first. */

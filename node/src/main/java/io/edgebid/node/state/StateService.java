@@ -147,6 +147,11 @@ public final class StateService implements StateStore {
     }
 
     @Override
+    public void sendPing(Runnable onReply) {
+        loop.execute(() -> nodeLoop.execute(onReply));
+    }
+
+    @Override
     public void removeState(StateKey key) {
         loop.execute(() -> {
             TaskStates task = tasks.remove(key);

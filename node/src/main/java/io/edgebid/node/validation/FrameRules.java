@@ -17,6 +17,7 @@ import io.edgebid.core.model.FrameLimits;
 import io.edgebid.core.model.ModelVersions;
 import io.edgebid.core.model.Models;
 import io.edgebid.core.model.Site;
+import io.edgebid.core.model.StateReferences;
 import io.edgebid.core.model.Timing;
 import io.edgebid.core.proto.ContentState;
 import io.edgebid.core.proto.DeclineReason;
@@ -88,6 +89,7 @@ final class FrameRules {
             entry(".machine", MACHINE),
             entry(".machines", MACHINE),
             entry("StateHolder.node", MACHINE),
+            entry(".nodes_without_state_store", MACHINE),
             entry("StateAudit.node", MACHINE),
             entry("priority", PRIORITY),
             entry(".slots", new Range(0, 1 << 20)),
@@ -200,7 +202,8 @@ final class FrameRules {
             entry(".blobs", FRAME_BOUNDED),
             entry(".chunk_indexes", FRAME_BOUNDED),
             entry(".chunk_ages", FRAME_BOUNDED),
-            entry(".holders", 16),
+            entry(".holders", StateReferences.MAX_HOLDER_COUNT),
+            entry(".nodes_without_state_store", FRAME_BOUNDED),
             entry("copies", FRAME_BOUNDED),
             entry(".ancestors", Checkpoints.MAX_VERSION_COUNT),
             entry("_hold_ids", FRAME_BOUNDED),

@@ -227,15 +227,19 @@ public record RandomRun(
                 .toList();
     }
 
-    /** Returns whether {@code laterRecord} shows that a task which {@code violation} reports as lost was in a handover. */
+    /**
+     * Returns whether {@code laterRecord} shows that the task of {@code violation} was in a handover. A requested move has ended
+     * by the end of a run, unless it waited for a large state.
+     */
     static boolean isExplainedByHandover(Violation violation, RunRecord laterRecord) {
         String taskId = violation.task();
-        if (violation.rule() != Rule.TASK_LOST || taskId == null) {
+        if ((violation.rule() != Rule.TASK_LOST && violation.rule() != Rule.MOVE_DROPPED) || taskId == null) {
             return false;
         }
         RunIndex run = new RunIndex(laterRecord);
         return Move.listMoves(run.getTask(taskId), run.getClockErrorUs()).stream()
-                .anyMatch(move -> move.isAutomaticHandoverAt(violation.timeUs()));
+                .anyMatch(move -> move.isHandoverAt(violation.timeUs())
+                        && (move.isAutomatic() ? violation.rule() == Rule.TASK_LOST : run.hasLargeCheckpoint(taskId)));
     }
 
     private static void setMaxStopNanos(SimulatedCity city, long maxStopNanos) {

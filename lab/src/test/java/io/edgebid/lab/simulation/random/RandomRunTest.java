@@ -77,6 +77,26 @@ class RandomRunTest {
         assertThat(RandomRun.isExplainedByHandover(violation, record.build())).isEqualTo(expected);
     }
 
+    @ParameterizedTest
+    @CsvSource({
+        "TASK_LOST, RECALL, 13000, true",
+        "MOVE_DROPPED, RECALL, 13000, true",
+        "MOVE_DROPPED, RECALL, 13001, false",
+        "TASK_LOST, RECOVERY, 10811, false"
+    })
+    void requestedHandoverWithinItsDeadlineExplainsAMissingTaskWithALargeState(
+            Rule rule, Cause cause, long startMs, boolean expected) {
+        RecordBuilder record = new RecordBuilder()
+                .setLargeCheckpointTasks("a")
+                .addRun("a", HOST, 0, 0, 10_000, Reason.SUSPENDED)
+                .setCause(cause)
+                .addCommitment("a", ORIGIN, 0, 5000, END_MS)
+                .addExecution("a", ORIGIN, 0, startMs, END_MS, null, 2);
+        Violation violation = new Violation("P3", rule, 10_579_000, HOST, "a", "is not running");
+
+        assertThat(RandomRun.isExplainedByHandover(violation, record.build())).isEqualTo(expected);
+    }
+
     @Test
     void sameSeedGivesSameTrace() {
         long previousHash = 0;
