@@ -71,3 +71,25 @@ which differs only in having no state, to tell the cost of state from that of th
 - **We did not profile the preload.** It writes 50 GiB of states, and opens every connection between stores, at once. Each host had written 1.1 to 1.8 GiB when it failed.
   Before the next attempt, pace the preload, and find the processor time of an idle task with state on `metro-small`. That tells how many cores the city needs.
 - The production profile makes each host compile 18 voters with C2 at its start. It needs more hosts, or fewer voters starting at once.
+
+## How many cores `metro` needs
+
+Five sites of `metro`, with 73 processes and 4,644 tasks, ran on 8 cores of one host: the density of the 40 hosts. The build was 4b100a6f, with the compact profile and its data on tmpfs.
+
+| Cores used without any request | |
+|---|---|
+| 30 voters' event loops, log threads and collectors | 2.2 |
+| All state stores | 1.35 |
+| The other 43 event loops | 0.4 |
+| **All, which is 0.9 ms a second for each task** | **4.2** |
+
+- Most of the voters' share is for states of up to 4 KiB. Each is a write of its task's whole row, once a second, on six voters. Generating the simulated bytes is 4% of the stores' share.
+- In a burst of 620 requests, which is less than `metro` has for 8 cores, the host was 83% busy. The origin's leader waited for a core for a third of the time, and the wait's p99 was 1,720 ms.
+  **So 320 cores are saturated** before any network has taken its share.
+- While the voters warmed up, the other nodes took 1.8 to 2.6 cores, mostly for dialing them. The backoff for a node of the site that has never been connected now grows to 1.6 s instead of 100 ms.
+  That costs nothing when the node starts, since it dials too.
+
+## Question for several hosts: `metro` on 640 cores
+
+With a paced preload and twice the cores, does `metro` run, and where does its time go? The slice says that idle tasks take 137 cores, so 80 hosts of 8 are the fewest that leave room for the burst and the network.
+Voters get the production profile, and the data is on tmpfs, so that 36 machines do not share one disk and only the declared disks cost time.

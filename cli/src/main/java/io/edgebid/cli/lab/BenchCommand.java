@@ -108,6 +108,7 @@ public final class BenchCommand implements Callable<Integer> {
                             "--cluster",
                             "--supervised",
                             "--api-tls",
+                            "--preload-s",
                             "--idle-s",
                             "--ready-timeout-s",
                             "--json")

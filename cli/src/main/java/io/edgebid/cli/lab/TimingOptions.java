@@ -6,6 +6,13 @@ import picocli.CommandLine.Option;
 /** The options that set the waits before and after a scenario's timed events. */
 final class TimingOptions {
     @Option(
+            names = "--preload-s",
+            paramLabel = "N",
+            description = "Spreads the preload over this many seconds, so that its states are not all copied at once"
+                    + " (default: 0).")
+    double preloadS;
+
+    @Option(
             names = "--idle-s",
             paramLabel = "N",
             description = "Seconds between the preload and the clock's start, in which models load (default: 0).")
@@ -19,6 +26,6 @@ final class TimingOptions {
     double readyTimeoutS = ReplayTiming.DEFAULT_READY_TIMEOUT_S;
 
     ReplayTiming toTiming() {
-        return new ReplayTiming(idleS, readyTimeoutS);
+        return new ReplayTiming(preloadS, idleS, readyTimeoutS);
     }
 }

@@ -129,8 +129,7 @@ final class LoadDriver implements ReplayTarget {
     }
 
     private DriverRun runReplay(Consumer<DriverRun> runWriter) {
-        progress.accept("preloading " + scenario.preload().size() + " tasks"
-                + (timing.idleS() > 0 ? ", then idling for " + timing.idleS() + " s" : ""));
+        progress.accept("preloading " + scenario.preload().size() + " tasks");
         int processesPerSite = manifest.countProcessesPerSite();
         ScenarioReplay replay =
                 new ScenarioReplay(scenario, timing, scenario.city().toDirectory(processesPerSite), this);
@@ -241,7 +240,12 @@ final class LoadDriver implements ReplayTarget {
 
     @Override
     public void saveDisks(List<NodeId> nodes, Runnable onSaved) {
-        runBlocking(() -> faultControl.saveDisks(nodes), onSaved);
+        runBlocking(() -> faultControl.saveDisks(nodes), () -> {
+            if (timing.idleS() > 0) {
+                progress.accept("idling for " + timing.idleS() + " s");
+            }
+            onSaved.run();
+        });
     }
 
     @Override

@@ -16,7 +16,8 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 
 /**
- * Submits the preload in a closed loop, with a few open requests per site.
+ * Submits the preload in a closed loop, with a few open requests per site. An answer does not wait for the copies of
+ * its task's state, so the loop alone cannot keep those from saturating the hosts, and each task also has an earliest time.
  *
  * <p>Site policies already act during the preload, so they can refuse a task or move another one onto its machine,
  * and an explicit location may be out of the task's reach. Such a task is submitted again without a location, and a
@@ -29,6 +30,8 @@ final class Preloader {
 
     private final ReplayTarget target;
     private final List<PinnedSubmit> preload;
+    private final long[] dueTimesUs;
+    private final long durationUs;
     private final boolean hasPolicies;
     private final Supplier<String> idempotencyKeys;
     private final Consumer<Collection<HistoryLine>> onFinished;
@@ -37,10 +40,13 @@ final class Preloader {
     Preloader(
             ReplayTarget target,
             Scenario scenario,
+            long durationUs,
             Supplier<String> idempotencyKeys,
             Consumer<Collection<HistoryLine>> onFinished) {
         this.target = target;
         this.preload = scenario.preload();
+        this.dueTimesUs = new long[preload.size()];
+        this.durationUs = durationUs;
         this.hasPolicies = scenario.city().sites().stream()
                 .anyMatch(site -> !site.toPolicy().equals(SitePolicy.NONE));
         this.idempotencyKeys = idempotencyKeys;
@@ -64,17 +70,29 @@ final class Preloader {
             merged.addAll(queues.remove());
             queues.add(merged);
         }
+        long startUs = target.getTimeUs();
+        for (Queue<Integer> indexes : queues) {
+            int position = 0;
+            for (int index : indexes) {
+                dueTimesUs[index] = startUs + durationUs * position++ / indexes.size();
+            }
+        }
         for (int count = 0; count < OPEN_REQUESTS_PER_SITE; count++) {
             queues.forEach(this::submitNext);
         }
     }
 
     private void submitNext(Queue<Integer> indexes) {
-        if (!indexes.isEmpty()) {
-            submitTask(
-                    new Submission(indexes.remove(), target.getTimeUs(), indexes, /* pinned= */ true),
-                    idempotencyKeys.get(),
-                    1);
+        if (indexes.isEmpty()) {
+            return;
+        }
+        int index = indexes.remove();
+        Runnable submit = () -> submitTask(
+                new Submission(index, target.getTimeUs(), indexes, /* pinned= */ true), idempotencyKeys.get(), 1);
+        if (dueTimesUs[index] > target.getTimeUs()) {
+            target.scheduleAt(dueTimesUs[index], submit);
+        } else {
+            submit.run();
         }
     }
 

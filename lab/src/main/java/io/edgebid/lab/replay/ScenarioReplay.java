@@ -59,7 +59,7 @@ public final class ScenarioReplay {
                     faultInjector.listStaleCandidates(scenario.timedEvents()),
                     () -> waitUntilIdleEnds(() -> target.prepareTimedEvents(startTimedEvents)));
         };
-        new Preloader(target, scenario, this::createKey, onPreloaded).start();
+        new Preloader(target, scenario, timing.getPreloadUs(), this::createKey, onPreloaded).start();
     }
 
     private void waitUntilIdleEnds(Runnable onEnded) {

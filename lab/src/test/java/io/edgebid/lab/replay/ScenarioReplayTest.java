@@ -74,6 +74,17 @@ class ScenarioReplayTest {
     }
 
     @Test
+    void spreadsThePreloadOverItsDuration() {
+        timing = new ReplayTiming(/* preloadS= */ 30, /* idleS= */ 0, /* readyTimeoutS= */ 0);
+
+        List<HistoryLine> history = replayEvents(createPreload("x"), createPreload("y"), createPreload("z"));
+
+        assertThat(history)
+                .extracting(line -> line.scheduledUs() - history.getFirst().scheduledUs())
+                .containsExactly(0L, 10_000_000L, 20_000_000L);
+    }
+
+    @Test
     void idlesBetweenThePreloadAndTheTimedEvents() {
         timing = new ReplayTiming(120, 0);
 
