@@ -21,6 +21,9 @@ public final class JitWarmUp {
     /** Other threads may keep the compiler busy. */
     private static final int MAX_POLL_COUNT = 20;
 
+    /** When a host's nodes all start at once, rounds take a minute, and the host would idle for half of that afterwards. */
+    private static final long MAX_POLL_INTERVAL_NANOS = 1_000_000_000;
+
     private JitWarmUp() {}
 
     /** Calls {@code round} with each index below {@link #ROUND_COUNT}. Each call should take every path once. */
@@ -32,7 +35,7 @@ public final class JitWarmUp {
                     .forEach(round);
             if (compiler != null) {
                 // Slow rounds show a busy host, on which the compiler may be waiting for a core.
-                waitUntilIdle(compiler, (System.nanoTime() - startNanos) / 2);
+                waitUntilIdle(compiler, Math.min((System.nanoTime() - startNanos) / 2, MAX_POLL_INTERVAL_NANOS));
             }
         }
     }
