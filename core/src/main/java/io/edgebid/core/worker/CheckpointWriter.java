@@ -40,6 +40,7 @@ final class CheckpointWriter {
     private boolean finalStateTaken;
     private boolean hasOwnState;
     private long writeNanos = Timing.NEVER;
+    private long inlineNanos = Timing.NEVER;
 
     /**
      * @param states null if the node has no state store
@@ -90,10 +91,15 @@ final class CheckpointWriter {
         return saver != null && !Objects.equals(saver.findPointer(), reportedPointer);
     }
 
-    /** Takes a ready execution's state, unless it is large and the previous large one is recent. */
-    void offerState(ByteString state, long nowNanos) {
-        if ((state.size() <= Checkpoints.MAX_INLINE_BYTES && !usesStore())
-                || nowNanos - writeNanos >= LARGE_STATE_INTERVAL) {
+    /**
+     * Takes a ready execution's state, unless the previous one is recent. Each small one is a ledger write on every voter, so
+     * the node's {@code executionCount} tasks share one a tick, down to the rate of large ones (journal/full-size-runs.md).
+     */
+    void offerState(ByteString state, int executionCount, long nowNanos) {
+        boolean due = requiresStore(state)
+                ? nowNanos - writeNanos >= LARGE_STATE_INTERVAL
+                : nowNanos - inlineNanos >= Math.min(LARGE_STATE_INTERVAL, executionCount * Timing.TICK_INTERVAL);
+        if (due) {
             var _ = writeState(state, nowNanos);
         }
     }
@@ -206,6 +212,7 @@ final class CheckpointWriter {
         hasOwnState = true;
         if (state.size() <= Checkpoints.MAX_INLINE_BYTES) {
             inlineState = state;
+            inlineNanos = nowNanos;
             blob = null;
             return true;
         }

@@ -118,7 +118,7 @@ final class ExecutionRunner {
 
                 statuses.add(execution.describeProgress(/* withState= */ false));
             } else if (!digestMatched || rotated || execution.isHeartbeatDue(nowNanos)) {
-                statuses.add(execution.describeForHeartbeat(nowNanos));
+                statuses.add(execution.describeForHeartbeat(running.size(), nowNanos));
             }
         }
         return statuses;

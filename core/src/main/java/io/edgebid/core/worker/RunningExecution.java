@@ -221,9 +221,9 @@ final class RunningExecution {
         return reportedHash;
     }
 
-    private void offerState(long nowNanos) {
+    private void offerState(int executionCount, long nowNanos) {
         if (!ended) {
-            checkpoints.offerState(getProgress().state(), nowNanos);
+            checkpoints.offerState(getProgress().state(), executionCount, nowNanos);
             if (hasBeenReady) {
                 checkpoints.refreshHolders();
             }
@@ -231,11 +231,11 @@ final class RunningExecution {
     }
 
     /** Only a heartbeat takes the periodic checkpoint, since it replaces any status that has not been sent. */
-    ExecutionStatus describeForHeartbeat(long nowNanos) {
+    ExecutionStatus describeForHeartbeat(int executionCount, long nowNanos) {
         boolean checkpointDue = nowNanos - checkpointNanos >= CHECKPOINT_INTERVAL;
         if (checkpointDue) {
             checkpointNanos = nowNanos;
-            offerState(nowNanos);
+            offerState(executionCount, nowNanos);
         }
         ExecutionStatus status = describeProgress(checkpointDue || checkpoints.hasUnreportedPointer());
         listedHash = reportedHash;

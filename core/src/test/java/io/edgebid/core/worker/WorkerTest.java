@@ -24,6 +24,7 @@ import java.util.List;
 import java.util.function.LongConsumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 
 class WorkerTest {
@@ -257,6 +258,35 @@ class WorkerTest {
 
         assertThat(reports.getLast().getExecutions(0).getCheckpoint().getState().toStringUtf8())
                 .isEqualTo("state");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, 12", "9, 12", "20, 6", "80, 3"})
+    void smallStatesAreTakenLessOftenAmongManyTasks(int taskCount, int expectedStateCount) {
+        WorkerCommand.Builder starts = createGrant(1, 0);
+        for (int id = 1; id <= taskCount; id++) {
+            Assignment.Builder assignment = ASSIGNMENT.toBuilder().setExecutionId(id);
+            assignment.getSpecBuilder().setId("task-" + id).setDurationMs(60_000);
+            starts.addStarts(assignment);
+        }
+        worker.handleCommand(starts.build(), 0);
+
+        for (int nowMs = 500; nowMs <= 12_000; nowMs += 500) {
+            executions.getFirst().state = ByteString.copyFromUtf8("state at " + nowMs);
+            worker.handleCommand(
+                    starts.setSequenceNumber(nowMs)
+                            .setLeaseStartNanos(fromMillis(nowMs))
+                            .build(),
+                    fromMillis(nowMs));
+            worker.step(fromMillis(nowMs));
+        }
+
+        assertThat(reports.stream()
+                        .flatMap(report -> report.getExecutionsList().stream())
+                        .map(status -> status.getCheckpoint().getState().toStringUtf8())
+                        .filter(state -> state.startsWith("state at"))
+                        .distinct())
+                .hasSize(expectedStateCount);
     }
 
     @Test
