@@ -73,6 +73,14 @@ def mark_offloads_as_preparing(record):
             line.update(started=False, delay="preparing")
 
 
+def prepare_single_commands(record):
+    """Claims that every offload of a one-task command was prepared, which only a queue of launches at its winner allows."""
+    record.faults.clear()
+    for call in record.calls:
+        if call["op"] == "offload" and call["status"] == 200 and call["answer"].get("started"):
+            call["answer"].update(started=False, delay="preparing")
+
+
 def answer_preparing_before_commit(record):
     line = find_line([record.history], op="offload", outcome="placed")
     line.update(started=False, delay="preparing", answered_us=line["scheduled_us"] - record.report["clock_error_us"])
@@ -160,6 +168,7 @@ def list_damages(record):
                                ("kill", RECOVERY_DAMAGES), ("update", UPDATE_DAMAGES)):
             damages += group.items() if feature in features else ()
         damages += PROCESS_DAMAGES.items() if record.has_processes else ()
+        damages += [("P3.not_started_without_fault", prepare_single_commands)] if record.summary["executor"] == "process" else ()
         damages += [("health.needless_quarantine", quarantine_after_one_failure)] if select_events(record, type="failed") else ()
         damages += HEALTH_DAMAGES.items() if record.summary["broken_slots"] else ()
     return damages

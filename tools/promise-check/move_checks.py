@@ -11,6 +11,9 @@ FAULTY_CANCEL_DELAY_US = 3 * SECOND_US
 # The default max_preparation_s of an offload. No model of a session loads for longer, so it bounds a recall too.
 MAX_PREPARATION_US = 9 * SECOND_US
 
+# A node of `cluster up` has two processors.
+LAUNCH_CONCURRENCY = 2
+
 
 def check_delayed_answer(checker, decision):
     """Checks an answer with `started: false`."""
@@ -23,7 +26,7 @@ def check_delayed_answer(checker, decision):
     checker.require(any(line["event"] == "commit" or line["event"] == "hold" and not is_preparing for line in reservations),
                     "P3.placed_without_reservation", decision, reservations)
     sites = {decision["site"], answer["site"], *([find_source(checker, decision)] if is_preparing else [])}
-    keeps_running = is_preparing and checker.can_prepare(task_id) and any(
+    keeps_running = is_preparing and (checker.can_prepare(task_id) or count_waiting_launches(checker, decision) >= LAUNCH_CONCURRENCY) and any(
         run.ready_us <= decision["answered_us"] and decision["sent_us"] - EVENT_DELAY_US <= run.end_us for run in checker.executions[task_id])
     is_slow = is_preparing and (keeps_running or checker.get_stop_duration_us(task_id) or checker.has_large_state(task_id))
     checker.require(is_slow or record.describe_faults(decision["sent_us"], decision["answered_us"], sites),
@@ -36,6 +39,16 @@ def check_delayed_answer(checker, decision):
     if not (has_ended or may_be_replaced) and not record.describe_faults(decision["sent_us"], due_us, sites):
         checker.require(any(run.site == answer["site"] and decision["sent_us"] <= run.start_us <= due_us
                             for run in checker.executions[task_id]), "P3.prepared_move_late", decision, checker.executions[task_id])
+
+
+def count_waiting_launches(checker, decision):
+    """Returns how many other tasks had room on the winner's machine during the request, and were not ready there throughout it."""
+    answer, sent_us, answered_us = decision["answer"], decision["sent_us"], decision["answered_us"]
+    lines = [line for line in checker.record.ledgers[answer["site"]] if line["machine"] == answer["machine"] and line["task"] != decision["task"]]
+    released_ids = {line["id"] for line in lines if line["event"] == "release" and line["time_us"] < sent_us}
+    task_ids = {line["task"] for line in lines if line["id"] not in released_ids and line["time_us"] <= answered_us}
+    return sum(not any((run.site, run.machine) == (answer["site"], answer["machine"]) and run.ready_us <= sent_us and answered_us <= run.end_us
+                       for run in checker.executions[task_id]) for task_id in task_ids)
 
 
 def find_source(checker, decision):

@@ -198,7 +198,7 @@ class SessionChecker:
         return self.tasks[task_id].get("parameters", "").rpartition(" ")[2]
 
     def can_prepare(self, task_id):
-        """Returns whether a winner can prepare the task while it runs elsewhere, which a one-task command does not allow."""
+        """Returns whether a winner can prepare the task while it runs elsewhere, which a one-task command allows only behind other launches."""
         return self.record.summary["executor"] != "process"
 
     def always_fails(self, task_id):

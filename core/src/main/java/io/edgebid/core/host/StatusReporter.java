@@ -122,11 +122,18 @@ final class StatusReporter {
         hosted.forEach(reservation -> queuedHoldIds.add(reservation.getHoldId()));
     }
 
-    /** Returns whether the origin needs the status at once. Another origin learns of first readiness with a renewal. */
+    /**
+     * Returns whether the origin needs the status at once. Another origin learns of first readiness with a renewal, which saves a burst
+     * one message for each move. A one-task command is exempt, since its launch costs a hundred times as much.
+     */
     boolean isUrgent(Reservation reservation, ExecutionProgress previous, ExecutionStatus status) {
         return previous.status().getRevision() != status.getRevision()
                 && (previous.hasBeenReady()
                         || context.isLocal(reservation.getOrigin())
+                        || !workers.getCapabilities()
+                                .keepsModel(
+                                        reservation.getMachine(),
+                                        reservation.getSpec().getModel())
                         || !previous.status().getEndpoint().equals(status.getEndpoint()));
     }
 

@@ -125,6 +125,11 @@ public final class WorkerCapabilities {
                 .orElse("");
     }
 
+    /** Returns how many processes the machine's node launches at once. */
+    public int getLaunchConcurrency(int machine) {
+        return sessionsByMachine.get(machine).launchConcurrency;
+    }
+
     public int getMaxSlotsPerExecution(int machine) {
         return sessionsByMachine.get(machine).maxSlotsPerExecution;
     }

@@ -46,6 +46,7 @@ final class WorkerSession {
 
     int maxExecutionCount = Integer.MAX_VALUE;
     int maxAdmittedCount = Integer.MAX_VALUE;
+    int launchConcurrency = Integer.MAX_VALUE;
     int maxSlotsPerExecution = Integer.MAX_VALUE;
     List<ModelServerLimits> modelServers = List.of();
     List<ModelDeviceNeeds> deviceNeeds = List.of();
@@ -99,6 +100,7 @@ final class WorkerSession {
         lacksStateStore = formatVersion < Formats.RELEASE_0_6 || report.getLacksStateStore();
         maxExecutionCount = toLimit(report.getMaxExecutionCount());
         maxAdmittedCount = toLimit(report.getMaxAdmittedCount());
+        launchConcurrency = toLimit(report.getLaunchConcurrency());
         modelServers = report.getModelServersList();
         deviceNeeds = report.getDeviceNeedsList();
         catalogStatus = report.getCatalogStatus();

@@ -105,7 +105,7 @@ public final class RestoreQueues {
                         .filter(Turn::reported)
                         .toList();
         return new Readiness(
-                loadNanos > 0 || requiresRestore(machine, spec),
+                loadNanos > 0 || requiresRestore(machine, spec) || hasLaunchQueue(machine),
                 loadNanos,
                 computeQueueNanos(earlierTurns, deviceIds, loadNanos),
                 restoreNanos);
@@ -142,6 +142,19 @@ public final class RestoreQueues {
                 + Math.max(
                         warm ? 0 : models.getDemand().getMeasuredLoadNanos(spec.getModel()),
                         TransferQueues.estimateTransferNanos(context.getSite(), running.getCheckpoint()));
+    }
+
+    /** Returns whether the machine has more tasks that are not ready, with its holds, than it launches at once. */
+    private boolean hasLaunchQueue(int machine) {
+        int excessCount =
+                context.getLedger().getCapacity().getTaskCount(machine) - capabilities.getLaunchConcurrency(machine);
+        return excessCount > 0
+                && reservations.viewHostedOnMachine(machine).stream()
+                                .map(statusFinder)
+                                .filter(status ->
+                                        status != null && status.getPhase() == ExecutionPhase.EXECUTION_PHASE_READY)
+                                .count()
+                        < excessCount;
     }
 
     private boolean requiresRestore(int machine, TaskSpec spec) {

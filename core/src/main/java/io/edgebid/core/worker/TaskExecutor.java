@@ -30,7 +30,7 @@ public interface TaskExecutor {
      * execution id and no fencing token, and its state is inline or absent.
      *
      * @param onChanged as for {@link #start}, for {@link PreparedExecution#isPrepared} and the failure
-     * @return null if the model cannot be prepared, as one that publishes once it is launched
+     * @return null if the model cannot be prepared, since it publishes once it is launched
      */
     default @Nullable PreparedExecution prepare(Assignment assignment, long nowNanos, LongConsumer onChanged) {
         return null;
@@ -95,6 +95,11 @@ public interface TaskExecutor {
 
     /** Returns how many executions it should have at most, given how fast it launches them, or 0 if there is no limit. */
     default int getMaxAdmittedCount() {
+        return 0;
+    }
+
+    /** Returns how many processes it launches at once, or 0 if it has no such queue, in which it can prepare a one-task command. */
+    default int getLaunchConcurrency() {
         return 0;
     }
 

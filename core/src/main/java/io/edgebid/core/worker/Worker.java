@@ -345,6 +345,7 @@ public final class Worker {
                 .setRunsProcesses(executor.runsProcesses())
                 .setMaxExecutionCount(executor.getMaxExecutionCount())
                 .addAllDeviceNeeds(executor.listDeviceNeeds())
+                .setLaunchConcurrency(executor.getLaunchConcurrency())
                 .setMaxAdmittedCount(executor.getMaxAdmittedCount())
                 .setMaxSlotsPerExecution(executor.getMaxSlotsPerExecution())
                 .addAllModelServers(executor.listModelServers())

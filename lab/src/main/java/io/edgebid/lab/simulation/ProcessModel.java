@@ -54,6 +54,7 @@ public final class ProcessModel {
     private LongSupplier preparationStallNanos = () -> 0;
     private int maxExecutionCount;
     private int maxAdmittedCount;
+    private int launchConcurrency;
     private List<ModelDeviceNeeds> deviceNeeds = List.of();
     private int maxSlotsPerExecution;
 
@@ -101,7 +102,7 @@ public final class ProcessModel {
         this.deviceNeeds = deviceNeeds;
     }
 
-    /** Makes the node report a process executor, whose one-task commands cannot be prepared. */
+    /** Makes the node report a process executor, whose one-task commands can be prepared only with a launch concurrency. */
     public void setRunsProcesses(boolean runsProcesses) {
         this.runsProcesses = runsProcesses;
     }
@@ -134,6 +135,10 @@ public final class ProcessModel {
     public void setLimits(int maxExecutionCount, int maxSlotsPerExecution) {
         this.maxExecutionCount = maxExecutionCount;
         this.maxSlotsPerExecution = maxSlotsPerExecution;
+    }
+
+    public void setLaunchConcurrency(int launchConcurrency) {
+        this.launchConcurrency = launchConcurrency;
     }
 
     /** Sets the limit that the node reports while launches wait. 0 is no limit. */
@@ -228,6 +233,11 @@ public final class ProcessModel {
             }
 
             @Override
+            public int getLaunchConcurrency() {
+                return launchConcurrency;
+            }
+
+            @Override
             public int getMaxAdmittedCount() {
                 return maxAdmittedCount;
             }
@@ -245,7 +255,7 @@ public final class ProcessModel {
 
             @Override
             public @Nullable PreparedExecution prepare(Assignment assignment, long nowNanos, LongConsumer onChanged) {
-                if (runsProcesses) {
+                if (runsProcesses && launchConcurrency == 0) {
                     return null;
                 }
                 TrackedPreparation preparation = new TrackedPreparation(

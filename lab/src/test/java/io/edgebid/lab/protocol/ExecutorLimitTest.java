@@ -20,7 +20,10 @@ import io.edgebid.lab.scenario.WorkloadEvent.DiskState;
 import io.edgebid.lab.simulation.CityFixture;
 import io.edgebid.lab.simulation.SimulatedNode;
 import io.edgebid.lab.simulation.Transmission;
+import io.edgebid.core.proto.ExecutionPhase;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -40,6 +43,55 @@ class ExecutorLimitTest extends AbstractProtocolTest {
                 .containsExactly(DECLINE_REASON_TASK_LIMIT);
         assertRefusedAsPredicted(pinToHost(1));
         assertPlaced(city.submitTask(HOST, createTask("excess")), ORIGIN);
+    }
+
+    @Test
+    void commandsBeyondWhatTheirWinnerLaunchesAtOnceWorkUntilItHasPreparedThem() {
+        startLimitedCity(0, 0);
+        city.getNode(HOST, 3).getProcessModel().setRunsProcesses(true);
+        city.getNode(HOST, 3).getProcessModel().setLaunchConcurrency(2);
+        List<String> ids = List.of("a", "b", "c", "d", "e");
+        ids.forEach(id -> assertPlaced(city.submitTask(ORIGIN, createTask(id)), ORIGIN));
+        city.advanceMillis(3000);
+        city.getNode(HOST, 3).getProcessModel().setPreparationStalls(() -> Timing.fromMillis(3000));
+
+        for (String id : ids) {
+ var _ = city.startOffload(ORIGIN, id);
+}
+        city.advanceMillis(2000);
+
+        assertThat(ids)
+                .filteredOn(id -> city.getTask(ORIGIN, id).getMove().getSourceRunning())
+                .hasSize(3);
+        city.runUntil(() -> ids.stream().allMatch(id -> isReadyAtHost(id) && !city.getTask(ORIGIN, id).hasMove()), 6000);
+    }
+
+    @Test
+    void originLearnsThatEachCommandIsReadyWithinARoundTrip() {
+        startLimitedCity(0, 0);
+        city.getNode(HOST, 3).getProcessModel().setRunsProcesses(true);
+        city.advanceMillis(3000);
+        Set<Long> readyExecutionIds = new HashSet<>();
+        city.interceptFrames(transmission -> {
+            transmission.frame().getWorkerReport().getExecutionsList().stream()
+                    .filter(status -> status.getPhase() == ExecutionPhase.EXECUTION_PHASE_READY)
+                    .forEach(status -> readyExecutionIds.add(status.getExecutionId()));
+            return false;
+        });
+
+        for (int index = 0; index < 4; index++) {
+            String id = "command-" + index;
+            int expectedCount = index + 1;
+            SubmitTask submission = pinToHost(1).toBuilder().setSpec(createTask(id).setModel(id)).build();
+            assertPlaced(sendRequest(ORIGIN, ClientRequest.newBuilder().setSubmit(submission)).getAnswer(), HOST);
+            assertThat(isReadyAtHost(id)).isFalse();
+            city.runUntil(() -> readyExecutionIds.size() == expectedCount, 20_000);
+            city.runUntil(() -> isReadyAtHost(id), 20);
+        }
+    }
+
+    private boolean isReadyAtHost(String id) {
+        return city.getTask(ORIGIN, id).getSite().equals(HOST) && city.getTask(ORIGIN, id).getReady();
     }
 
     @Test

@@ -18,6 +18,7 @@ import io.edgebid.core.worker.TaskExecutor;
 import io.edgebid.node.config.ProcessExecutorConfig;
 import io.edgebid.node.config.ProcessExecutorConfig.Model;
 import io.edgebid.node.config.ProcessExecutorConfig.Server;
+import io.edgebid.node.executor.command.PreparedCommand;
 import io.edgebid.node.executor.command.ProcessContext;
 import io.edgebid.node.executor.command.TaskLaunch;
 import io.edgebid.node.executor.command.TaskProcess;
@@ -237,11 +238,14 @@ public final class ProcessExecutor implements TaskExecutor, AutoCloseable {
 
     @Override
     public @Nullable PreparedExecution prepare(Assignment assignment, long nowNanos, LongConsumer onChanged) {
-        Model model = models.get(assignment.getSpec().getModel());
-        if (model == null || model.server() == null) {
+        Model model = models.getOrDefault(assignment.getSpec().getModel(), models.get(ProcessExecutorConfig.ANY_MODEL));
+        if (model == null) {
             return null;
         }
         try {
+            if (model.server() == null) {
+                return new PreparedCommand(context, createLaunch(assignment, model), resources, releases, onChanged);
+            }
             ServerTask task = servers.createTask(createLaunch(assignment, model), onChanged);
             task.update(assignment.getCheckpoint().getState(), nowNanos);
             return task;
@@ -317,6 +321,11 @@ public final class ProcessExecutor implements TaskExecutor, AutoCloseable {
     public int getMaxAdmittedCount() {
         int spareCount = context.launches().countSpareLaunches();
         return spareCount >= ProcessExecutorConfig.MAX_EXECUTION_COUNT ? 0 : resources.countExecutions() + spareCount;
+    }
+
+    @Override
+    public int getLaunchConcurrency() {
+        return context.launches().getMaxActiveCount();
     }
 
     @Override

@@ -170,10 +170,9 @@ class ModelServerTest extends ModelServerFixture {
     }
 
     @Test
-    void neitherPreparesNorLoadsAOneTaskCommand() throws Exception {
+    void loadsNoOneTaskCommand() throws Exception {
         startWorker();
 
-        assertThat(prepareTask(ProcessWorker.createAssignment("single", "", 1))).isNull();
         assertThat(estimateCost("single")).isNull();
         assertThat(estimateCost("unknown")).isNull();
     }

@@ -63,6 +63,7 @@ public final class CommandProcess {
     private volatile ProcessLimits limits;
     private volatile Cgroups.@Nullable Group cgroup;
     private String memoryKill = "";
+    private volatile @Nullable SpareSandbox spareSandbox;
 
     /** No method is called on the event loop, except {@link #onKilled} for a command that never ran. */
     public interface Listener extends ProcessOutput.ReportHandler {
@@ -144,6 +145,11 @@ public final class CommandProcess {
         limits = next;
     }
 
+    /** Must precede {@link #start}. */
+    void useSandbox(SpareSandbox sandbox) {
+        spareSandbox = sandbox;
+    }
+
     CompletableFuture<?> getStopRequest() {
         return stopRequest;
     }
@@ -213,7 +219,10 @@ public final class CommandProcess {
         listener.beforeStart();
         long creatorPid = context.watchdog().armTimer();
         checkNotStopped();
-        TaskHandle handle = context.driver().startTask(creatorPid, createConfig());
+        TaskDriver.TaskConfig config = createConfig(model, values, limits);
+        SpareSandbox spare = spareSandbox;
+        TaskHandle built = spare == null ? null : spare.takeSandbox(creatorPid, config);
+        TaskHandle handle = built != null ? built : context.driver().startTask(creatorPid, config);
         task = handle;
         ProcessOutput.ReportHandler handler = report -> {
             health.recordReport();
@@ -266,7 +275,7 @@ public final class CommandProcess {
         }
     }
 
-    private TaskDriver.TaskConfig createConfig() {
+    static TaskDriver.TaskConfig createConfig(Model model, Placeholders values, ProcessLimits limits) {
         Map<String, String> environment = new HashMap<>(model.getEnvironment());
         environment.replaceAll((_, value) -> values.expandText(value));
         if (!values.devices().isEmpty()) {

@@ -82,6 +82,10 @@ public final class TaskProcess implements TaskExecutor.Execution, CommandProcess
         }
     }
 
+    void useSandbox(SpareSandbox sandbox) {
+        process.useSandbox(sandbox);
+    }
+
     /** {@code releaseResources} runs on the event loop, once the process and its descendants are gone. */
     public void start(long expiryNanos, Runnable releaseResources) {
         TaskLogs.Entry log = context.logs().openEntry(launch.assignment(), output);

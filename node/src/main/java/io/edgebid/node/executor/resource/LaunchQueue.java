@@ -40,6 +40,10 @@ public final class LaunchQueue {
         this.dispatcher = dispatcher;
     }
 
+    public int getMaxActiveCount() {
+        return maxActiveCount;
+    }
+
     public synchronized Permit requestPermit(int priority) {
         Permit permit = new Permit(priority, nextIndex++);
         waiting.add(permit);
