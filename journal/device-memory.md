@@ -17,7 +17,8 @@ A report cannot show what a model needs, so a decline for devices is final withi
 
 The leader commits only servers with tasks. The worker unloads an idle one whose device memory a new task needs, as it does for the machine's memory.
 
-The record of a run has no device memory, so `edgebid check` does not verify it. `DeviceNeedsTest` does.
+A ledger line of the run record has the claim, and `edgebid check` replays it for each device. A scenario's tasks cannot declare device memory, since the checker's excuses and the central
+scheduler would have to model it. So the claims come from a model of `--process-executor`, or from `DeviceNeedsTest`, which has concurrent requests and failovers.
 
 ## A task that crashes servers
 

@@ -1,6 +1,7 @@
 package io.edgebid.core.ledger;
 
 import io.edgebid.core.model.Resources;
+import io.edgebid.core.proto.DeviceClaim;
 import io.edgebid.core.proto.MoveCause;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -23,7 +24,8 @@ public record CapacityChange(
         MoveCause cause,
         List<String> deviceIds,
         String model,
-        int weightsMib) {
+        int weightsMib,
+        DeviceClaim deviceClaim) {
     /** {@code COMMIT} replaces the hold of the same reservation, if there is one. */
     public enum Kind {
         HOLD,

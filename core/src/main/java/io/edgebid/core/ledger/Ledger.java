@@ -560,6 +560,7 @@ public final class Ledger {
                 reservation.getCause(),
                 reservation.getDeviceIdsList(),
                 reservation.getSpec().getModel(),
-                reservation.getWeightsMib()));
+                reservation.getWeightsMib(),
+                reservation.getDeviceClaim()));
     }
 }

@@ -78,6 +78,7 @@ record CapacityCheck(RunIndex run, Consumer<Violation> violations) {
         private final String site;
         private final SiteUsage usage;
         private final ServerWeights weights = new ServerWeights();
+        private final DeviceMemoryUsage deviceMemory;
         private final Consumer<Violation> violations;
         private final Map<String, LedgerLine> lastLineById = new HashMap<>();
         /** What each machine had free before the current log entry began to change the current task. */
@@ -89,6 +90,7 @@ record CapacityCheck(RunIndex run, Consumer<Violation> violations) {
         LedgerReplay(Site site, Consumer<Violation> violations) {
             this.site = site.id();
             this.usage = new SiteUsage(site);
+            this.deviceMemory = new DeviceMemoryUsage(site);
             this.violations = violations;
         }
 
@@ -100,6 +102,7 @@ record CapacityCheck(RunIndex run, Consumer<Violation> violations) {
             }
             LedgerLine previous = lastLineById.put(line.id(), line);
             checkDevices(previous, line);
+            checkDeviceMemory(previous, line);
             saveEarlierRoom(line);
             if (!isValidTransition(previous, line)) {
                 reportViolation(
@@ -149,6 +152,24 @@ record CapacityCheck(RunIndex run, Consumer<Violation> violations) {
                 reportViolation(Rule.INVALID_LEDGER_CHANGE, line, "had the devices " + previous.listDevices());
             } else if (line.event() == CapacityChange.Kind.RELEASE) {
                 load.addSlots(line.listDevices(), -line.acceleratorSlots());
+            }
+        }
+
+        private void checkDeviceMemory(@Nullable LedgerLine previous, LedgerLine line) {
+            long freedMib = previous == null || previous.event() == CapacityChange.Kind.RELEASE
+                    ? 0
+                    : deviceMemory.accountLine(previous, -1);
+            if (line.machine() == null || line.event() == CapacityChange.Kind.RELEASE) {
+                return;
+            }
+            long takenMib = deviceMemory.accountLine(line, 1);
+            long freeMib = deviceMemory.getFreeMib(line.machine(), line.listDevices());
+            if (takenMib > freedMib && freeMib < 0 && !keepsDevices(line)) {
+                reportViolation(
+                        Rule.OVERCOMMIT,
+                        line,
+                        "takes %d MiB on the devices %s of machine %d, which have %d MiB free"
+                                .formatted(takenMib, line.listDevices(), line.machine(), freeMib + takenMib));
             }
         }
 

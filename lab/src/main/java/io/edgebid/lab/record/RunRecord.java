@@ -77,6 +77,7 @@ public record RunRecord(
                 line.uplinkMbps(),
                 line.cause(),
                 line.devices(),
-                line.server());
+                line.server(),
+                line.deviceMemory());
     }
 }

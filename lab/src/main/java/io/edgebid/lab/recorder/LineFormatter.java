@@ -48,6 +48,9 @@ final class LineFormatter {
         if (line.server() != null) {
             appendKey("server").append(Json.toText(line.server()));
         }
+        if (line.deviceMemory() != null) {
+            appendKey("device_memory").append(Json.toText(line.deviceMemory()));
+        }
         return endLine();
     }
 

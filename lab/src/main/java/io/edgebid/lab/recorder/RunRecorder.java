@@ -130,7 +130,8 @@ public final class RunRecorder implements NodeObserver, StateListener {
                 change.resources().uplinkMbps(),
                 LedgerLine.Cause.of(change.cause()),
                 change.deviceIds().isEmpty() ? null : change.deviceIds(),
-                change.weightsMib() == 0 ? null : new LedgerLine.Server(change.model(), change.weightsMib())));
+                change.weightsMib() == 0 ? null : new LedgerLine.Server(change.model(), change.weightsMib()),
+                LedgerLine.DeviceMemory.of(change)));
     }
 
     @Override

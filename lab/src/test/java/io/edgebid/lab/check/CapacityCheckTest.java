@@ -3,10 +3,12 @@ package io.edgebid.lab.check;
 import static io.edgebid.lab.record.RecordBuilder.createPlaced;
 
 import io.edgebid.core.ledger.CapacityChange;
+import io.edgebid.core.model.Device;
 import io.edgebid.core.model.Resources;
 import io.edgebid.lab.record.RecordBuilder;
 import io.edgebid.lab.recorder.ExecutionLine.Reason;
 import io.edgebid.lab.recorder.LedgerLine;
+import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -62,6 +64,19 @@ class CapacityCheckTest extends CheckerFixture {
 
         addServerChange(6, CapacityChange.Kind.COMMIT, "d", "first");
         assertBrokenRules(Rule.OVERCOMMIT);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"first, 200,", "first, 201, OVERCOMMIT", "second, 0, OVERCOMMIT"})
+    void countsDeviceMemoryOfEachTaskAndOnceOfEachServer(String model, int taskMib, Rule expectedRule) {
+        record.setDevicesOfEveryMachine(new Device("0", 2, null, 1000));
+        addDeviceChange(1, CapacityChange.Kind.COMMIT, "a", "second", 400);
+        addDeviceChange(2, CapacityChange.Kind.RELEASE, "a", "second", 400);
+        addDeviceChange(3, CapacityChange.Kind.HOLD, "b", "first", 200);
+        addDeviceChange(4, CapacityChange.Kind.COMMIT, "b", "first", 200);
+        addDeviceChange(5, CapacityChange.Kind.COMMIT, "c", model, taskMib);
+
+        assertBrokenRules(Stream.ofNullable(expectedRule).toArray(Rule[]::new));
     }
 
     @Test
@@ -131,6 +146,16 @@ class CapacityCheckTest extends CheckerFixture {
     private void addServerChange(long logIndex, CapacityChange.Kind kind, String task, String model) {
         LedgerLine.Server server = new LedgerLine.Server(model, 150);
         record.addLedgerLine(
-                HOST, new LedgerLine(END_MS * 1000, logIndex, kind, task, task, null, 0, 0, 1, 0, null, null, server));
+                HOST,
+                new LedgerLine(END_MS * 1000, logIndex, kind, task, task, null, 0, 0, 1, 0, null, null, server, null));
+    }
+
+    /** Its model's server takes 600 MiB of device 0. */
+    private void addDeviceChange(long logIndex, CapacityChange.Kind kind, String task, String model, int taskMib) {
+        LedgerLine.DeviceMemory memory = new LedgerLine.DeviceMemory(model, taskMib, 600);
+        record.addLedgerLine(
+                HOST,
+                new LedgerLine(
+                        END_MS * 1000, logIndex, kind, task, task, null, 0, 1, 1, 0, null, List.of("0"), null, memory));
     }
 }

@@ -193,6 +193,7 @@ class DurabilityCheckTest extends CheckerFixture {
                             1,
                             null,
                             null,
+                            null,
                             null));
         }
         assertBrokenRules(Rule.LEDGER_DIVERGENCE);

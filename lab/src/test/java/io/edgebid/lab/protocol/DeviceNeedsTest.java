@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.tuple;
 
 import io.edgebid.core.model.Device;
 import io.edgebid.core.proto.Answer;
+import io.edgebid.core.proto.CandidateView;
+import io.edgebid.core.proto.ClientReply;
 import io.edgebid.core.proto.ClientRequest;
 import io.edgebid.core.proto.DeclineReason;
 import io.edgebid.core.proto.DeviceTypeCost;
@@ -20,9 +22,14 @@ import io.edgebid.lab.scenario.City.CitySite;
 import io.edgebid.lab.scenario.City.MachineGroup;
 import io.edgebid.lab.simulation.CityFixture;
 import io.edgebid.lab.simulation.ProcessModel;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Site {@code a} has three voters without capacity, and then one machine with the devices under test. */
 class DeviceNeedsTest {
@@ -146,6 +153,38 @@ class DeviceNeedsTest {
         assertThat(city.getTask("a", "one").getMachine())
                 .isEqualTo(city.getTask("a", "two").getMachine())
                 .isNotEqualTo(city.getTask("a", "large").getMachine());
+    }
+
+    /** The checker replays the device memory of every hold and commitment. */
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3})
+    void concurrentRequestsAndFailoversOvercommitNoDevice(long seed) {
+        List<String> sites = List.of("a", "b", "c");
+        CityFixture.Builder builder = CityFixture.builder().setSeed(seed);
+        sites.forEach(site -> builder.addSite(
+                createSite(site, new Device("0", 16, "l4", 24_000), new Device("1", 16, "t4", 16_000))));
+        city = builder.startCity();
+        SplittableRandom random = new SplittableRandom(seed);
+        List<CompletableFuture<ClientReply>> replies = new ArrayList<>();
+
+        for (int index = 0; index < 150; index++) {
+            String site = sites.get(index % sites.size());
+            replies.add(city.startSubmit(
+                    site,
+                    createCamera("camera-" + index, random.nextInt(1000, 12_000))
+                            .setDurationMs(random.nextInt(500, 4000))));
+            var _ = city.startOffload(site, "camera-" + Math.max(0, index - 3 * random.nextInt(4)));
+            if (index % 50 == 25) {
+                city.getLeader(site).kill();
+            }
+            city.advanceMillis(index % 5 == 0 ? 400 : 1);
+        }
+        city.advanceMillis(10_000);
+
+        assertThat(replies)
+                .flatExtracting(reply -> city.awaitReply(reply).getAnswer().getCandidatesList())
+                .extracting(CandidateView::getReason)
+                .contains(DeclineReason.DECLINE_REASON_DEVICE_MEMORY);
     }
 
     private void startCity(Device... devices) {

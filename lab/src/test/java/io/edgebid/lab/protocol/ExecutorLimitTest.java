@@ -9,6 +9,7 @@ import io.edgebid.core.model.Timing;
 import io.edgebid.core.proto.Answer;
 import io.edgebid.core.proto.CandidateView;
 import io.edgebid.core.proto.ClientRequest;
+import io.edgebid.core.proto.ExecutionPhase;
 import io.edgebid.core.proto.Frame;
 import io.edgebid.core.proto.Outcome;
 import io.edgebid.core.proto.PlacementPhase;
@@ -20,7 +21,6 @@ import io.edgebid.lab.scenario.WorkloadEvent.DiskState;
 import io.edgebid.lab.simulation.CityFixture;
 import io.edgebid.lab.simulation.SimulatedNode;
 import io.edgebid.lab.simulation.Transmission;
-import io.edgebid.core.proto.ExecutionPhase;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -56,14 +56,18 @@ class ExecutorLimitTest extends AbstractProtocolTest {
         city.getNode(HOST, 3).getProcessModel().setPreparationStalls(() -> Timing.fromMillis(3000));
 
         for (String id : ids) {
- var _ = city.startOffload(ORIGIN, id);
-}
+            var _ = city.startOffload(ORIGIN, id);
+        }
         city.advanceMillis(2000);
 
         assertThat(ids)
                 .filteredOn(id -> city.getTask(ORIGIN, id).getMove().getSourceRunning())
                 .hasSize(3);
-        city.runUntil(() -> ids.stream().allMatch(id -> isReadyAtHost(id) && !city.getTask(ORIGIN, id).hasMove()), 6000);
+        city.runUntil(
+                () -> ids.stream()
+                        .allMatch(id ->
+                                isReadyAtHost(id) && !city.getTask(ORIGIN, id).hasMove()),
+                6000);
     }
 
     @Test
@@ -82,8 +86,13 @@ class ExecutorLimitTest extends AbstractProtocolTest {
         for (int index = 0; index < 4; index++) {
             String id = "command-" + index;
             int expectedCount = index + 1;
-            SubmitTask submission = pinToHost(1).toBuilder().setSpec(createTask(id).setModel(id)).build();
-            assertPlaced(sendRequest(ORIGIN, ClientRequest.newBuilder().setSubmit(submission)).getAnswer(), HOST);
+            SubmitTask submission = pinToHost(1).toBuilder()
+                    .setSpec(createTask(id).setModel(id))
+                    .build();
+            assertPlaced(
+                    sendRequest(ORIGIN, ClientRequest.newBuilder().setSubmit(submission))
+                            .getAnswer(),
+                    HOST);
             assertThat(isReadyAtHost(id)).isFalse();
             city.runUntil(() -> readyExecutionIds.size() == expectedCount, 20_000);
             city.runUntil(() -> isReadyAtHost(id), 20);
@@ -91,7 +100,8 @@ class ExecutorLimitTest extends AbstractProtocolTest {
     }
 
     private boolean isReadyAtHost(String id) {
-        return city.getTask(ORIGIN, id).getSite().equals(HOST) && city.getTask(ORIGIN, id).getReady();
+        return city.getTask(ORIGIN, id).getSite().equals(HOST)
+                && city.getTask(ORIGIN, id).getReady();
     }
 
     @Test

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNullElse;
 import io.edgebid.api.PlacementAnswer;
 import io.edgebid.api.TaskKind;
 import io.edgebid.core.ledger.CapacityChange;
+import io.edgebid.core.model.Device;
 import io.edgebid.core.model.Resources;
 import io.edgebid.core.model.SitePolicy;
 import io.edgebid.lab.record.HistoryLine.Answer;
@@ -56,6 +57,7 @@ public final class RecordBuilder {
     private final List<List<ExecutionLine>> executionLogs = new ArrayList<>();
     private final Map<String, List<LedgerLine>> ledgers = new TreeMap<>();
     private int machineCount = 3;
+    private List<Device> declaredDevices;
     private SitePolicy policy = SitePolicy.NONE;
     private LedgerLine.Cause cause;
     private List<String> devices;
@@ -140,6 +142,11 @@ public final class RecordBuilder {
     /** Each machine has its own process. */
     public RecordBuilder setMachineCountOfEverySite(int machineCount) {
         this.machineCount = machineCount;
+        return this;
+    }
+
+    public RecordBuilder setDevicesOfEveryMachine(Device... declared) {
+        declaredDevices = List.of(declared);
         return this;
     }
 
@@ -372,6 +379,7 @@ public final class RecordBuilder {
                         amount.uplinkMbps(),
                         cause,
                         devices,
+                        null,
                         null));
     }
 
@@ -393,7 +401,7 @@ public final class RecordBuilder {
                                                 site.id(),
                                                 site.district(),
                                                 site.uplinkMbps(),
-                                                List.of(new MachineGroup(machineCount, 2, 200)))
+                                                List.of(new MachineGroup(machineCount, 2, 200, declaredDevices)))
                                         .withPolicy(policy))
                                 .toList(),
                         CITY.links()),

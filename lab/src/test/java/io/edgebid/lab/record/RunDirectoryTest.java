@@ -65,6 +65,19 @@ class RunDirectoryTest {
 
     private static LedgerLine createLine(long logIndex, long timeUs) {
         return new LedgerLine(
-                timeUs, logIndex, CapacityChange.Kind.HOLD, "r" + logIndex, "a", null, 0, 1, 1, 1, null, null, null);
+                timeUs,
+                logIndex,
+                CapacityChange.Kind.HOLD,
+                "r" + logIndex,
+                "a",
+                null,
+                0,
+                1,
+                1,
+                1,
+                null,
+                null,
+                null,
+                null);
     }
 }

@@ -42,8 +42,9 @@ class LineFormatterTest {
                         7,
                         LedgerLine.Cause.MAKE_ROOM,
                         List.of("0", "1"),
-                        new LedgerLine.Server("detector", 8)),
-                new LedgerLine(1, 2, Kind.RELEASE, "3", "", null, null, 0, 0, 7, null, null, null))) {
+                        new LedgerLine.Server("detector", 8),
+                        new LedgerLine.DeviceMemory("detector", 9, 10)),
+                new LedgerLine(1, 2, Kind.RELEASE, "3", "", null, null, 0, 0, 7, null, null, null, null))) {
             assertThat(formatter.formatLedgerChange(line)).isEqualTo(Json.toText(line) + "\n");
         }
     }

@@ -7,6 +7,7 @@ import io.edgebid.core.model.NodeId;
 import io.edgebid.core.model.Resources;
 import io.edgebid.core.model.Timing;
 import io.edgebid.core.proto.Assignment;
+import io.edgebid.core.proto.DeviceClaim;
 import io.edgebid.core.proto.MoveCause;
 import io.edgebid.core.proto.StopReason;
 import io.edgebid.core.proto.TaskSpec;
@@ -88,7 +89,8 @@ class RunRecorderTest {
                         MoveCause.MOVE_CAUSE_OFFLOAD,
                         List.of(),
                         "detector",
-                        0),
+                        0,
+                        DeviceClaim.getDefaultInstance()),
                 0);
 
         assertThat(directory.resolve("replicas/host/2.77.jsonl")).hasContent("""
