@@ -154,7 +154,7 @@ public final class LeaderContext {
 
     public void write(LedgerRecord.Builder builder) {
         LedgerRecord record = builder.build();
-        output.addRecord(ledger.omitUnchangedParts(record));
+        output.addRecord(record, ledger.omitUnchangedParts(record));
         ledger.apply(record, nowNanos);
     }
 

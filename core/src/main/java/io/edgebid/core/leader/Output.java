@@ -17,15 +17,19 @@ public final class Output {
     /** A frame for a node of this site. */
     public record NodeFrame(int node, Frame frame) {}
 
-    private final List<LedgerBatch> entries = new ArrayList<>();
+    /** {@code logged} omits the unchanged parts of rows. {@code records} has whole rows, which the leader's two ledgers share. */
+    public record Entry(LedgerBatch logged, List<LedgerRecord> records) {}
+
+    private final List<Entry> entries = new ArrayList<>();
     private final LedgerBatch.Builder openEntry = LedgerBatch.newBuilder();
+    private final List<LedgerRecord> openRecords = new ArrayList<>();
     private final SiteMessages siteMessages = new SiteMessages();
     private final List<NodeFrame> nodeFrames = new ArrayList<>();
     private int openEntryBytes;
     private boolean leadershipRequired;
     private LedgerPosition endPosition = LedgerPosition.getDefaultInstance();
 
-    public List<LedgerBatch> getEntries() {
+    public List<Entry> getEntries() {
         return entries;
     }
 
@@ -64,9 +68,10 @@ public final class Output {
         return !hasRecords() && siteMessages.isEmpty() && nodeFrames.isEmpty();
     }
 
-    void addRecord(LedgerRecord record) {
-        openEntry.addRecords(record);
-        openEntryBytes += record.getSerializedSize();
+    void addRecord(LedgerRecord record, LedgerRecord logged) {
+        openRecords.add(record);
+        openEntry.addRecords(logged);
+        openEntryBytes += logged.getSerializedSize();
     }
 
     void requireLeadership() {
@@ -81,7 +86,8 @@ public final class Output {
 
     void closeEntry() {
         if (openEntryBytes > 0) {
-            entries.add(openEntry.build());
+            entries.add(new Entry(openEntry.build(), List.copyOf(openRecords)));
+            openRecords.clear();
             openEntry.clear();
             openEntryBytes = 0;
         }

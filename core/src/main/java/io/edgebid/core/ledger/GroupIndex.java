@@ -1,23 +1,32 @@
 package io.edgebid.core.ledger;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** A secondary index from a group to its rows, in insertion order. */
 final class GroupIndex<G, K, V> {
     private final Map<G, Map<K, V>> groups = new LinkedHashMap<>();
 
-    void put(G group, K key, V row) {
-        groups.computeIfAbsent(group, _ -> new LinkedHashMap<>()).put(key, row);
-    }
-
-    void remove(G group, K key) {
-        Map<K, V> rows = groups.get(group);
-        if (rows != null && rows.remove(key) != null && rows.isEmpty()) {
-            groups.remove(group);
+    /**
+     * Replaces the row with {@code key}. A null group means that the old or the new row is not indexed. A row that stays in
+     * its group keeps its position.
+     */
+    void update(K key, @Nullable G oldGroup, @Nullable G newGroup, V row) {
+        if (oldGroup != null && !oldGroup.equals(newGroup)) {
+            Map<K, V> rows = requireNonNull(groups.get(oldGroup));
+            rows.remove(key);
+            if (rows.isEmpty()) {
+                groups.remove(oldGroup);
+            }
+        }
+        if (newGroup != null) {
+            groups.computeIfAbsent(newGroup, _ -> new LinkedHashMap<>()).put(key, row);
         }
     }
 

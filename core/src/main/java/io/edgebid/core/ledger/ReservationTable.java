@@ -1,6 +1,7 @@
 package io.edgebid.core.ledger;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import io.edgebid.core.model.Checkpoints;
 import io.edgebid.core.model.Resources;
@@ -27,6 +28,9 @@ import org.jspecify.annotations.Nullable;
 public final class ReservationTable {
     /** Evicting a tombstone is safe: a revived hold has a new id, which no confirm quotes, and expires. */
     private static final int MAX_TOMBSTONE_COUNT = 8192;
+
+    /** Stands for the row before an insertion and after a removal. It is in no index. */
+    private static final Reservation NO_ROW = Reservation.getDefaultInstance();
 
     /** Each lease renewal lists them. */
     public static final int MAX_COUNT_PER_FOREIGN_ORIGIN = 4096;
@@ -190,10 +194,12 @@ public final class ReservationTable {
         return !statefulByTask.listRows(new TaskKey(origin, taskId)).isEmpty();
     }
 
-    private static boolean keepsState(Reservation reservation) {
-        return reservation.getEpoch() != 0
-                && reservation.getState() != ReservationState.RESERVATION_STATE_RELEASING
-                && Checkpoints.hasState(reservation.getCheckpoint());
+    private static @Nullable TaskKey findStatefulKey(Reservation row) {
+        return row.getEpoch() != 0
+                        && row.getState() != ReservationState.RESERVATION_STATE_RELEASING
+                        && Checkpoints.hasState(row.getCheckpoint())
+                ? TaskKey.of(row)
+                : null;
     }
 
     void put(Reservation row, long creationNanos) {
@@ -203,14 +209,17 @@ public final class ReservationTable {
         CapacityChange.Kind kind = getKind(reservation);
         CapacityChange.Kind previousKind = CapacityChange.Kind.RELEASE;
         if (previous != null) {
-            removeFromIndexes(previous);
+            account(previous, -1);
+            byAttempt.remove(new AttemptKey(previous.getOrigin(), previous.getAttemptId()));
             if (previous.getId() == reservation.getId()) {
                 previousKind = getKind(previous);
             } else {
                 reportRelease(previous);
             }
         }
-        addToIndexes(reservation);
+        account(reservation, 1);
+        byAttempt.put(new AttemptKey(reservation.getOrigin(), reservation.getAttemptId()), reservation);
+        updateIndexes(holdId, requireNonNullElse(previous, NO_ROW), reservation);
         if (kind == CapacityChange.Kind.HOLD) {
             holdCreationNanos.putIfAbsent(holdId, creationNanos);
         } else {
@@ -223,7 +232,9 @@ public final class ReservationTable {
 
     void remove(long holdId) {
         Reservation reservation = requireNonNull(byHoldId.remove(holdId), "the removed reservation does not exist");
-        removeFromIndexes(reservation);
+        account(reservation, -1);
+        byAttempt.remove(new AttemptKey(reservation.getOrigin(), reservation.getAttemptId()));
+        updateIndexes(holdId, reservation, NO_ROW);
         holdCreationNanos.remove(holdId);
         putTombstone(reservation.getOrigin(), reservation.getAttemptId());
         reportRelease(reservation);
@@ -267,38 +278,28 @@ public final class ReservationTable {
         }
     }
 
-    private void addToIndexes(Reservation reservation) {
-        Long holdId = reservation.getHoldId();
-        byAttempt.put(new AttemptKey(reservation.getOrigin(), reservation.getAttemptId()), reservation);
-        if (reservation.getExecutionId() != 0) {
-            byExecutionId.put(reservation.getExecutionId(), reservation);
+    /** Removes no entry that it would add again, since a move rewrites its rows several times. */
+    private void updateIndexes(Long holdId, Reservation previous, Reservation row) {
+        if (previous.getExecutionId() != 0 && previous.getExecutionId() != row.getExecutionId()) {
+            byExecutionId.remove(previous.getExecutionId());
         }
-        if (!isHold(reservation) && reservation.getState() != ReservationState.RESERVATION_STATE_FORWARDING) {
-            hostedByOrigin.put(reservation.getOrigin(), holdId, reservation);
-            hostedByMachine.put(reservation.getMachine(), holdId, reservation);
+        if (row.getExecutionId() != 0) {
+            byExecutionId.put(row.getExecutionId(), row);
         }
-        if (reservation.getState() == ReservationState.RESERVATION_STATE_COMPLETED) {
-            completedByTask.put(TaskKey.of(reservation), holdId, reservation);
-        }
-        if (keepsState(reservation)) {
-            statefulByTask.put(TaskKey.of(reservation), holdId, reservation);
-        }
-        account(reservation, 1);
+        boolean wasHosted = isHosted(previous);
+        boolean hosted = isHosted(row);
+        hostedByOrigin.update(holdId, wasHosted ? previous.getOrigin() : null, hosted ? row.getOrigin() : null, row);
+        hostedByMachine.update(holdId, wasHosted ? previous.getMachine() : null, hosted ? row.getMachine() : null, row);
+        completedByTask.update(holdId, findCompletedKey(previous), findCompletedKey(row), row);
+        statefulByTask.update(holdId, findStatefulKey(previous), findStatefulKey(row), row);
     }
 
-    private void removeFromIndexes(Reservation reservation) {
-        Long holdId = reservation.getHoldId();
-        byAttempt.remove(new AttemptKey(reservation.getOrigin(), reservation.getAttemptId()));
-        byExecutionId.remove(reservation.getExecutionId());
-        hostedByOrigin.remove(reservation.getOrigin(), holdId);
-        hostedByMachine.remove(reservation.getMachine(), holdId);
-        if (reservation.getState() == ReservationState.RESERVATION_STATE_COMPLETED) {
-            completedByTask.remove(TaskKey.of(reservation), holdId);
-        }
-        if (keepsState(reservation)) {
-            statefulByTask.remove(TaskKey.of(reservation), holdId);
-        }
-        account(reservation, -1);
+    private static boolean isHosted(Reservation row) {
+        return !isHold(row) && row.getState() != ReservationState.RESERVATION_STATE_FORWARDING;
+    }
+
+    private static @Nullable TaskKey findCompletedKey(Reservation row) {
+        return row.getState() == ReservationState.RESERVATION_STATE_COMPLETED ? TaskKey.of(row) : null;
     }
 
     private void account(Reservation reservation, int sign) {

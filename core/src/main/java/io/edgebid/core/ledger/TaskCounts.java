@@ -59,7 +59,7 @@ public final class TaskCounts {
 
     /** Adds the task if {@code sign} is 1, and subtracts it if it is -1. */
     void account(TaskRecord task, int sign) {
-        if (TaskTable.hasEnded(task)) {
+        if (!task.hasSpec() || TaskTable.hasEnded(task)) {
             return;
         }
         pendingCount += getVisibleState(task) == TaskState.TASK_STATE_PENDING ? sign : 0;

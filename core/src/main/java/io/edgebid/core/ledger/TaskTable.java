@@ -1,6 +1,7 @@
 package io.edgebid.core.ledger;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import io.edgebid.core.model.Timing;
 import io.edgebid.core.proto.LedgerRecord;
@@ -26,6 +27,9 @@ import org.jspecify.annotations.Nullable;
 public final class TaskTable {
     /** Past this, the oldest released tasks are removed early. */
     private static final long MAX_RELEASED_BYTES = 48L << 20;
+
+    /** Stands for the row before an insertion and after a removal. */
+    private static final TaskRecord NO_ROW = TaskRecord.getDefaultInstance();
 
     private final String siteId;
     private final BlobIndex blobs;
@@ -123,7 +127,9 @@ public final class TaskTable {
 
     /** Returns the task's cutover deadline on this node's clock, or {@link Timing#NEVER} if it has none. */
     public long getCutoverNanos(TaskRecord task) {
-        return cutoverNanos.getOrDefault(task.getSpec().getId(), Timing.NEVER);
+        return task.hasCutoverDeadline()
+                ? cutoverNanos.getOrDefault(task.getSpec().getId(), Timing.NEVER)
+                : Timing.NEVER;
     }
 
     /** Returns the tasks placed at any other site than {@code site}. The table must not change during the stream. */
@@ -207,37 +213,55 @@ public final class TaskTable {
     private void putLive(TaskRecord task, long timeNanos) {
         String taskId = task.getSpec().getId();
         TaskRecord previous = byId.put(taskId, task);
-        // A record also changes without a move, such as every second for a task that reports checkpoints.
-        long lastMoveNanos =
-                previous != null && previous.getEpoch() == task.getEpoch() ? getMoveNanos(task) : timeNanos;
-        long deadlineNanos = previous != null && previous.getCutoverDeadline().equals(task.getCutoverDeadline())
-                ? getCutoverNanos(task)
-                : timeNanos + task.getCutoverDeadline().getTimeoutNanos();
-        if (previous != null) {
-            removeFromIndexes(previous);
-        } else {
+        if (previous == null) {
             sortedIds.add(taskId);
         }
-        if (task.hasCutoverDeadline()) {
-            cutoverNanos.put(taskId, deadlineNanos);
+        updateIndexes(taskId, requireNonNullElse(previous, NO_ROW), task, timeNanos);
+    }
+
+    /** Touches only the indexes whose keys change, since a move rewrites its row several times. */
+    private void updateIndexes(String taskId, TaskRecord previous, TaskRecord task, long timeNanos) {
+        String previousHost = findHost(previous);
+        String host = findHost(task);
+        byHost.update(taskId, previousHost, host, task);
+        byWinner.update(taskId, findWinnerSite(previous), findWinnerSite(task), task);
+        if (host != null) {
+            minLimitMsByHost.merge(host, task.getSpec().getLatencyLimitMs(), Math::min);
         }
-        sizeBytes += task.getSerializedSize();
-        counts.account(task, 1);
-        accountBlobs(task, 1);
-        if (task.hasPlacement()
-                && (task.getEpoch() > task.getFirstEpoch()
-                        || !task.getPlacement().getSite().equals(siteId))) {
-            moveNanos.put(taskId, lastMoveNanos);
-        }
-        if (task.hasPreparation()) {
-            byWinner.put(task.getPreparation().getWinner().getSite(), taskId, task);
-        }
-        if (task.hasPlacement()) {
-            byHost.put(task.getPlacement().getSite(), taskId, task);
-            minLimitMsByHost.merge(task.getPlacement().getSite(), task.getSpec().getLatencyLimitMs(), Math::min);
-        } else {
+        if (host == null && task.hasSpec()) {
             pending.put(taskId, task);
+        } else if (previousHost == null) {
+            pending.remove(taskId);
         }
+        if (!hasMoved(task)) {
+            moveNanos.remove(taskId);
+        } else if (previous.getEpoch() != task.getEpoch()) {
+            moveNanos.put(taskId, timeNanos);
+        }
+        if (task.hasCutoverDeadline() && !previous.getCutoverDeadline().equals(task.getCutoverDeadline())) {
+            cutoverNanos.put(taskId, timeNanos + task.getCutoverDeadline().getTimeoutNanos());
+        } else if (previous.hasCutoverDeadline() && !task.hasCutoverDeadline()) {
+            cutoverNanos.remove(taskId);
+        }
+        sizeBytes += task.getSerializedSize() - previous.getSerializedSize();
+        counts.account(previous, -1);
+        counts.account(task, 1);
+        accountBlobs(previous, -1);
+        accountBlobs(task, 1);
+    }
+
+    private boolean hasMoved(TaskRecord task) {
+        return task.hasPlacement()
+                && (task.getEpoch() > task.getFirstEpoch()
+                        || !task.getPlacement().getSite().equals(siteId));
+    }
+
+    private static @Nullable String findHost(TaskRecord task) {
+        return task.hasPlacement() ? task.getPlacement().getSite() : null;
+    }
+
+    private static @Nullable String findWinnerSite(TaskRecord task) {
+        return task.hasPreparation() ? task.getPreparation().getWinner().getSite() : null;
     }
 
     void remove(String taskId) {
@@ -306,23 +330,9 @@ public final class TaskTable {
         TaskRecord task = byId.remove(taskId);
         if (task != null) {
             sortedIds.remove(taskId);
-            removeFromIndexes(task);
+            updateIndexes(taskId, task, NO_ROW, Timing.NEVER);
         }
         return task != null;
-    }
-
-    private void removeFromIndexes(TaskRecord task) {
-        String taskId = task.getSpec().getId();
-        byHost.remove(task.getPlacement().getSite(), taskId);
-        if (task.hasPreparation()) {
-            byWinner.remove(task.getPreparation().getWinner().getSite(), taskId);
-        }
-        pending.remove(taskId);
-        moveNanos.remove(taskId);
-        cutoverNanos.remove(taskId);
-        sizeBytes -= task.getSerializedSize();
-        counts.account(task, -1);
-        accountBlobs(task, -1);
     }
 
     private void accountBlobs(TaskRecord task, int sign) {

@@ -25,7 +25,6 @@ import io.edgebid.core.proto.DrainState;
 import io.edgebid.core.proto.ErrorCode;
 import io.edgebid.core.proto.ForwardedRequest;
 import io.edgebid.core.proto.LeaderNotice;
-import io.edgebid.core.proto.LedgerBatch;
 import io.edgebid.core.proto.LedgerRecord;
 import io.edgebid.core.proto.RequestClass;
 import io.edgebid.core.proto.StoredOutcome;
@@ -118,8 +117,8 @@ class ControlRequestTest implements Quorum {
         assertThat(findReply(output).getDrain().getBlockedTasksCount()).isEqualTo(600);
         assertThat(output.getEntries()).hasSizeGreaterThan(1);
         Ledger successor = Ledger.restore(SITE, Ledger.EMPTY, 0, _ -> {});
-        for (LedgerBatch entry : output.getEntries()) {
-            entry.getRecordsList().forEach(record -> successor.apply(record, 0));
+        for (Output.Entry entry : output.getEntries()) {
+            entry.logged().getRecordsList().forEach(record -> successor.apply(record, 0));
             assertThat(successor.getCapacity().getDrainState().getSite()).isTrue();
             assertThat(successor.getOutcomes().findByKey("drain")).isNotNull();
         }

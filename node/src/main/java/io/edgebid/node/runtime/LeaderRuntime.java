@@ -7,7 +7,6 @@ import io.edgebid.core.model.FrameSender;
 import io.edgebid.core.model.NodeId;
 import io.edgebid.core.model.Timing;
 import io.edgebid.core.proto.Frame;
-import io.edgebid.core.proto.LedgerBatch;
 import io.edgebid.core.proto.SiteEnvelope;
 import io.edgebid.core.proto.SiteMessage;
 import io.edgebid.node.platform.EventLoop;
@@ -167,7 +166,7 @@ final class LeaderRuntime {
             inFlightCount--;
             requestFlush();
         };
-        for (LedgerBatch entry : output.getEntries()) {
+        for (Output.Entry entry : output.getEntries()) {
             pending.incompleteCount++;
             waitingLogCalls.add(() -> log.append(replica.encodeBatch(entry), onComplete));
         }

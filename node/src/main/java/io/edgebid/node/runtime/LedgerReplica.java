@@ -3,6 +3,7 @@ package io.edgebid.node.runtime;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Message;
 import com.google.protobuf.Parser;
+import io.edgebid.core.leader.Output;
 import io.edgebid.core.ledger.Ledger;
 import io.edgebid.core.model.Site;
 import io.edgebid.core.model.Timing;
@@ -42,7 +43,7 @@ final class LedgerReplica implements Replica {
     private final Consumer<Ledger> onGained;
     private final Runnable onLost;
     private final Queue<DeferredEntry> deferredEntries = new ArrayDeque<>();
-    private final IdentityHashMap<ByteString, LedgerBatch> ownBatchesByEntry = new IdentityHashMap<>();
+    private final IdentityHashMap<ByteString, List<LedgerRecord>> ownRecordsByEntry = new IdentityHashMap<>();
     private int deferredBytes;
     private boolean leading;
     private Ledger ledger;
@@ -97,12 +98,12 @@ final class LedgerReplica implements Replica {
     }
 
     /**
-     * Returns the log entry for this leader's {@code batch}. Its commit applies that same object, so the controller's
+     * Returns the log entry for this leader's {@code batch}. Its commit applies the same whole rows, so the controller's
      * ledger and this one share their rows (journal/single-origin.md).
      */
-    ByteString encodeBatch(LedgerBatch batch) {
-        ByteString entry = batch.toByteString();
-        ownBatchesByEntry.put(entry, batch);
+    ByteString encodeBatch(Output.Entry batch) {
+        ByteString entry = batch.logged().toByteString();
+        ownRecordsByEntry.put(entry, batch.records());
         return entry;
     }
 
@@ -137,9 +138,10 @@ final class LedgerReplica implements Replica {
     }
 
     private void applyRecords(ByteString entry, OptionalLong appendedNanos) {
-        LedgerBatch ownBatch = ownBatchesByEntry.remove(entry);
-        LedgerBatch batch = ownBatch != null ? ownBatch : parse(LedgerBatch.parser(), entry);
-        for (LedgerRecord record : batch.getRecordsList()) {
+        List<LedgerRecord> ownRecords = ownRecordsByEntry.remove(entry);
+        for (LedgerRecord record : ownRecords != null
+                ? ownRecords
+                : parse(LedgerBatch.parser(), entry).getRecordsList()) {
             if (appendedNanos.isPresent()) {
                 ledger.apply(record, appendedNanos.getAsLong());
             } else {
@@ -196,7 +198,7 @@ final class LedgerReplica implements Replica {
     @Override
     public void onLeadershipLost() {
         leading = false;
-        ownBatchesByEntry.clear();
+        ownRecordsByEntry.clear();
         onLost.run();
     }
 
