@@ -1,6 +1,6 @@
 package io.edgebid.core.ledger;
 
-import com.google.protobuf.Message;
+import com.google.protobuf.GeneratedMessage;
 import io.edgebid.core.proto.Reservation;
 import io.edgebid.core.proto.ReservationChange;
 import io.edgebid.core.proto.TaskChange;
@@ -16,11 +16,12 @@ import java.util.function.Function;
  */
 final class RowChanges {
     /** A message field of the row type {@code R}, whose builder is {@code B}. */
-    private record Part<R, B, V extends Message>(Function<R, V> getter, BiConsumer<B, V> setter, Consumer<B> clearer) {
+    private record Part<R, B, V extends GeneratedMessage>(
+            Function<R, V> getter, BiConsumer<B, V> setter, Consumer<B> clearer) {
         /** An absent field and an empty one are left as they are, since they would be restored alike. */
         boolean isKept(R row, R stored) {
             V value = getter.apply(row);
-            return value.equals(getter.apply(stored)) && value.getSerializedSize() > 0;
+            return value.getSerializedSize() > 0 && value.equals(getter.apply(stored));
         }
 
         void restore(B row, R stored) {

@@ -2,7 +2,7 @@ package io.edgebid.core.move;
 
 import io.edgebid.core.model.Readiness;
 import io.edgebid.core.model.Timing;
-import java.util.Map;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param minCutoverNanos by the bid of the winner that is preparing, the earliest cutover that is likely not to be forced;
  *     {@link Long#MAX_VALUE} if this leader has not seen that bid
  * @param report the latest of the current epoch
- * @param sentNanos when each command that still awaits its effect was last sent
+ * @param sent the commands that still await their effect
  */
 public record Progress(
         @Nullable Search search,
@@ -22,9 +22,11 @@ public record Progress(
         long minCutoverNanos,
         @Nullable Report report,
         Retries retries,
-        Map<Command, Long> sentNanos) {
+        List<Sent> sent) {
     public static final Progress NONE =
-            new Progress(null, null, null, null, Long.MAX_VALUE, null, Retries.NONE, Map.of());
+            new Progress(null, null, null, null, Long.MAX_VALUE, null, Retries.NONE, List.of());
+
+    public record Sent(Command command, long timeNanos) {}
 
     /** How far the search is; null while its negotiation is open. */
     public sealed interface SearchStep {}

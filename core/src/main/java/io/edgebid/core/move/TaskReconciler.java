@@ -26,6 +26,7 @@ import io.edgebid.core.move.Progress.Queued;
 import io.edgebid.core.move.Progress.Report;
 import io.edgebid.core.move.Progress.RequestAge;
 import io.edgebid.core.move.Progress.SearchStep;
+import io.edgebid.core.move.Progress.Sent;
 import io.edgebid.core.move.Progress.Stopping;
 import io.edgebid.core.move.Retries.Option;
 import io.edgebid.core.move.Search.Overrun;
@@ -39,9 +40,8 @@ import io.edgebid.core.proto.MoveCause;
 import io.edgebid.core.proto.RefusalReason;
 import io.edgebid.core.proto.TaskSpec;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -77,8 +77,7 @@ public final class TaskReconciler {
     private final long nowNanos;
     private final List<Effect> effects = new ArrayList<>();
     private final List<Command> commands = new ArrayList<>();
-    private final Map<Command, Long> lastSentNanos;
-    private final Map<Command, Long> sentNanos = new HashMap<>();
+    private final List<Sent> outstanding = new ArrayList<>();
     private long dueNanos = Long.MAX_VALUE;
 
     // The working copy of the Task.
@@ -102,6 +101,7 @@ public final class TaskReconciler {
     private long minCutoverNanos;
     private @Nullable Report report;
     private Retries retries;
+    private List<Sent> sent;
 
     private TaskReconciler(Task task, Progress progress, Facts facts, long nowNanos) {
         this.facts = facts;
@@ -124,7 +124,7 @@ public final class TaskReconciler {
         minCutoverNanos = progress.minCutoverNanos();
         report = progress.report();
         retries = progress.retries();
-        lastSentNanos = new HashMap<>(progress.sentNanos());
+        sent = progress.sent();
     }
 
     /** Changes none of its arguments, and gives the same result for the same arguments. */
@@ -185,7 +185,7 @@ public final class TaskReconciler {
                             cutoverNanos,
                             overrun == Overrun.WAIT ? Math.max(deadlineNanos, minCutoverNanos) : deadlineNanos);
                     // The notice is the eviction's reply.
-                    lastSentNanos.keySet().removeIf(Command.NotifySource.class::isInstance);
+                    forgetSent(Command.NotifySource.class::isInstance);
                 } else if (getPreconditions().mayMove(cause)) {
                     startSearch(Retries.createOption(getTask(), cause, facts.getOrigin()), deadlineNanos, overrun);
                 }
@@ -210,7 +210,7 @@ public final class TaskReconciler {
             }
             case Input.WinnerUnreachable() -> dropWinner(DropCause.WINNER_UNREACHABLE);
             case Input.LeaderChanged(String site) ->
-                lastSentNanos.keySet().removeIf(command -> command.id().site().equals(site));
+                forgetSent(command -> command.id().site().equals(site));
             case Input.Unlisted() -> {
                 if (current != null && getPreconditions().isStable(/* preparing= */ true) && mayStart()) {
                     commands.add(new Command.Confirm(current.id(), epoch));
@@ -259,7 +259,7 @@ public final class TaskReconciler {
     private void delaySearch(Search requested, Allocation winner) {
         if (canAdopt(requested, winner)) {
             // The reply to a prepare measures the round trip.
-            lastSentNanos.keySet().removeIf(Command.Prepare.class::isInstance);
+            forgetSent(Command.Prepare.class::isInstance);
         } else if (requested.goal().spec() != null
                 && getTask().findPendingSpec() == null
                 && retries.hasFailedAtSite(winner, nowNanos)) {
@@ -685,7 +685,10 @@ public final class TaskReconciler {
                     return;
                 }
                 // Each lease renewal acknowledges the revision, so it is not sent again.
-                lastSentNanos.replace(createPrepare(winner, precopy), nowNanos);
+                Sent prepare = new Sent(createPrepare(winner, precopy), nowNanos);
+                sent = sent.stream()
+                        .map(each -> each.command().equals(prepare.command()) ? prepare : each)
+                        .toList();
                 if (prepared.preparedRevision() >= precopy.revision()) {
                     long rttNanos = facts.getRttNanos(current.getSite()) + facts.getRttNanos(winner.getSite());
                     precopy = precopy.handleRestore(prepared.catchUpRequired(), rttNanos, facts::getFreshId, nowNanos);
@@ -974,8 +977,8 @@ public final class TaskReconciler {
         Command prepare = createPrepare(winner, round);
         // Only a message shows whether the winner is silent at the deadline.
         long queryNanos = cutoverNanos - Timing.LEADER_CHANGE_TIMEOUT;
-        if (lastSentNanos.getOrDefault(prepare, queryNanos) < queryNanos && hasReached(queryNanos)) {
-            lastSentNanos.remove(prepare);
+        if (findSentNanos(prepare) < queryNanos && hasReached(queryNanos)) {
+            forgetSent(prepare::equals);
         }
         repeatCommand(
                 prepare,
@@ -998,13 +1001,26 @@ public final class TaskReconciler {
     }
 
     private void repeatCommand(Command command, long intervalNanos) {
-        long timeNanos = lastSentNanos.getOrDefault(command, Timing.NEVER);
+        long timeNanos = findSentNanos(command);
         if (nowNanos >= timeNanos + intervalNanos) {
             commands.add(command);
             timeNanos = nowNanos;
         }
-        sentNanos.put(command, timeNanos);
+        outstanding.add(new Sent(command, timeNanos));
         dueNanos = Math.min(dueNanos, timeNanos + intervalNanos);
+    }
+
+    private long findSentNanos(Command command) {
+        for (Sent each : sent) {
+            if (each.command().equals(command)) {
+                return each.timeNanos();
+            }
+        }
+        return Timing.NEVER;
+    }
+
+    private void forgetSent(Predicate<Command> isForgotten) {
+        sent = sent.stream().filter(each -> !isForgotten.test(each.command())).toList();
     }
 
     /** It would start beside a forgotten execution, or without its newest state. */
@@ -1074,6 +1090,6 @@ public final class TaskReconciler {
                 minCutoverNanos,
                 report,
                 retries,
-                sentNanos.isEmpty() ? Map.of() : sentNanos);
+                outstanding.isEmpty() ? List.of() : outstanding);
     }
 }

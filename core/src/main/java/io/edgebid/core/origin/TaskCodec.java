@@ -138,8 +138,8 @@ record TaskCodec(LeaderContext context, SiteLeaseGrantor leases) {
                                 + Timing.READINESS_TIMEOUT;
     }
 
-    private Placement.Builder startEpoch(Allocation current, TaskRecord row, TaskRecord.Builder encoded) {
-        Placement.Builder placement = encodeAllocation(current, row);
+    private Placement startEpoch(Allocation current, TaskRecord row, TaskRecord.Builder encoded) {
+        Placement.Builder placement = encodeAllocation(current, row).toBuilder();
         boolean resumed = isSame(current.id(), row.getPlacement()) || isSame(current.id(), row.getSource());
         if (!resumed && changesSpec(placement.getCause(), encoded.getSpec(), row.getSpec())) {
             // The failures may have been those of the previous model or parameters.
@@ -152,17 +152,21 @@ record TaskCodec(LeaderContext context, SiteLeaseGrantor leases) {
                 placement.setOriginLeaseId(leases.openOriginLease(placement.getSite()));
             }
         }
-        return placement.setConfirmed(false).clearEndpoint().clearReady().clearNotReadyReason();
+        return placement
+                .setConfirmed(false)
+                .clearEndpoint()
+                .clearReady()
+                .clearNotReadyReason()
+                .build();
     }
 
     private void encodeHandover(
             Handover handover, @Nullable Request request, TaskRecord row, TaskRecord.Builder encoded) {
         Allocation winner = handover.winner();
-        Placement.Builder placement = encodeAllocation(winner, row);
+        Preparation.Builder move = Preparation.newBuilder().setWinner(encodeAllocation(winner, row));
         if (changesSpec(winner.cause(), winner.spec(), encoded.getSpec())) {
-            placement.setSpec(winner.spec());
+            move.getWinnerBuilder().setSpec(winner.spec());
         }
-        Preparation.Builder move = Preparation.newBuilder().setWinner(placement);
         if (request != null) {
             move.setRequest(encodeRequest(request));
         }
@@ -210,25 +214,28 @@ record TaskCodec(LeaderContext context, SiteLeaseGrantor leases) {
     }
 
     /** What its host has reported stays with an allocation, whichever field of the row has it. */
-    static Placement.Builder encodeAllocation(Allocation allocation, TaskRecord row) {
+    static Placement encodeAllocation(Allocation allocation, TaskRecord row) {
         Allocation.Id id = allocation.id();
-        Placement.Builder placement = isSame(id, row.getPlacement())
-                ? row.getPlacement().toBuilder()
-                : isSame(id, row.getSource())
-                        ? row.getSource().toBuilder()
-                        : Placement.newBuilder()
-                                .setSite(id.site())
-                                .setAttemptId(id.attemptId())
-                                .setHoldId(id.holdId());
-        return placement
+        boolean committed = allocation.hasReached(Phase.COMMITTED);
+        Placement stored = isSame(id, row.getPlacement()) ? row.getPlacement() : row.getSource();
+        if (isSame(id, stored)) {
+            return stored.getCommitted() == committed
+                    ? stored
+                    : stored.toBuilder().setCommitted(committed).build();
+        }
+        return Placement.newBuilder()
+                .setSite(id.site())
+                .setAttemptId(id.attemptId())
+                .setHoldId(id.holdId())
                 .setMachine(allocation.machine())
                 .setRttMs(allocation.rttMs())
                 .setCause(allocation.cause())
-                .setCommitted(allocation.hasReached(Phase.COMMITTED));
+                .setCommitted(committed)
+                .build();
     }
 
     private static boolean isSame(Allocation.Id id, Placement placement) {
-        return id.equals(decodeId(placement));
+        return id.holdId() == placement.getHoldId() && id.equals(decodeId(placement));
     }
 
     private PendingMove decodePendingMove(PendingMoveRecord stored) {
