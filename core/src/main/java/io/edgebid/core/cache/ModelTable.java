@@ -7,7 +7,7 @@ import io.edgebid.core.ledger.DeviceUsage;
 import io.edgebid.core.model.DeviceNeeds;
 import io.edgebid.core.model.Resources;
 import io.edgebid.core.model.Timing;
-import io.edgebid.core.model.WarmRoom;
+import io.edgebid.core.model.WarmCapacity;
 import io.edgebid.core.proto.LoadReport;
 import io.edgebid.core.proto.MachineModels;
 import io.edgebid.core.proto.ModelInstruction;
@@ -162,7 +162,8 @@ public final class ModelTable {
 
     /** Adds how many more tasks of each model the machines that have loaded it can take, apart from the excluded devices. */
     public void describeWarmRoom(LoadReport.Builder report, DeviceFilter excluded) {
-        countWarmRoom(excluded).forEach((model, count) -> report.addWarmRoom(WarmRoom.encode(model.nameHash, count)));
+        countWarmRoom(excluded)
+                .forEach((model, count) -> report.addWarmRoom(WarmCapacity.encode(model.nameHash, count)));
     }
 
     /** Returns the same by name, for every model that the site expects. */

@@ -63,7 +63,7 @@ public final class StatusRelay {
         } else if (!relayed.getAcknowledged() && sender.equals(relayed.getHost())) {
             if (relayed.hasStatus()) {
                 acceptStatus(relayed);
-            } else if (isHeard(relayed.getOrigin())) {
+            } else if (isPeerReachable(relayed.getOrigin())) {
                 context.sendImmediately(
                         sender,
                         SiteMessage.newBuilder()
@@ -81,7 +81,7 @@ public final class StatusRelay {
         table.removeStatuses(relayed -> !hasKnownOrigin(relayed));
         for (Collection<RelayedStatus> statuses : table.listByOrigin()) {
             statuses.stream()
-                    .limit(isHeard(statuses.iterator().next().getOrigin()) ? statuses.size() : 1)
+                    .limit(isPeerReachable(statuses.iterator().next().getOrigin()) ? statuses.size() : 1)
                     .forEach(this::forwardStatus);
         }
     }
@@ -130,7 +130,7 @@ public final class StatusRelay {
             onStored.run();
             return;
         }
-        if (Checkpoints.isStopped(status) && isHeard(relayed.getOrigin())) {
+        if (Checkpoints.isStopped(status) && isPeerReachable(relayed.getOrigin())) {
             // The origin then delays the task's restart for as long as the host keeps sending.
             forwardStatus(relayed);
         }
@@ -162,7 +162,7 @@ public final class StatusRelay {
                 .setStatus(merged)
                 .setId(context.generateId())
                 .build();
-        if (isHeard(relayed.getOrigin())) {
+        if (isPeerReachable(relayed.getOrigin())) {
             forwardStatus(numbered);
         }
         return table.putStatus(numbered);
@@ -233,7 +233,7 @@ public final class StatusRelay {
                 onStored);
     }
 
-    private boolean isHeard(String site) {
+    private boolean isPeerReachable(String site) {
         return context.getAge(peers.getPeer(site).getReceiptNanos()) < Timing.READINESS_TIMEOUT;
     }
 

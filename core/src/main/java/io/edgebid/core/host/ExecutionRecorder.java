@@ -87,7 +87,7 @@ final class ExecutionRecorder {
             reporter.reportStart(stored);
         } else if (failuresChanged
                 || completed
-                || isErrorNews(reservation, stored)
+                || hasCheckpointErrorChanged(reservation, stored)
                 || reporter.isUrgent(stored, previous, status)) {
             reporter.reportStatus(stored);
         }
@@ -102,7 +102,7 @@ final class ExecutionRecorder {
                     .setCheckpoint(status.getCheckpoint())
                     .setCheckpointError(findLatestError(reservation, status)));
         }
-        if (isErrorNews(reservation, stored)) {
+        if (hasCheckpointErrorChanged(reservation, stored)) {
             reporter.reportStatus(stored);
         }
         checkpoints.handleStatus(stored, status);
@@ -174,7 +174,7 @@ final class ExecutionRecorder {
     }
 
     /** The first result may clear an earlier placement's error. Another origin gets that with a renewal. */
-    private boolean isErrorNews(Reservation previous, Reservation stored) {
+    private boolean hasCheckpointErrorChanged(Reservation previous, Reservation stored) {
         return !previous.getCheckpointError().equals(stored.getCheckpointError())
                 || (context.isLocal(stored.getOrigin())
                         && stored.hasCheckpointError()

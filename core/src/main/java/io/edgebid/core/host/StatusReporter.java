@@ -192,7 +192,7 @@ final class StatusReporter {
         if (notReadyReason.isEmpty() && executions.isUnobserved(reservation.getExecutionId())) {
             status.setPhase(PlacementPhase.PLACEMENT_PHASE_STARTED).setProgressUnknown(true);
         }
-        status.setMayServe(status.getPhase() != PlacementPhase.PLACEMENT_PHASE_READY
+        status.setMayProduceResults(status.getPhase() != PlacementPhase.PLACEMENT_PHASE_READY
                 && executions.mayProduceResults(reservation)
                 && !executions.isSuspending(reservation)
                 && !workers.isShuttingDown(reservation.getMachine())

@@ -74,7 +74,7 @@ record HostCodec(LeaderContext context, PeerTable peers, WorkerLeases workers, S
             return Service.POSSIBLE;
         }
         // A stop that the origin has not asked for is a move within the host's site, which continues the task.
-        if (status.getMayServe() || reason.equals(NotReadyReasons.MOVING)) {
+        if (status.getMayProduceResults() || reason.equals(NotReadyReasons.MOVING)) {
             return reason.isEmpty() ? Service.POSSIBLE : Service.INTERRUPTED;
         }
         // Without an execution, the task is about to restart, unless its host returns it.

@@ -5,7 +5,7 @@ import io.edgebid.core.model.HoldCap;
 import io.edgebid.core.model.Resources;
 import io.edgebid.core.model.Site;
 import io.edgebid.core.model.Timing;
-import io.edgebid.core.model.WarmRoom;
+import io.edgebid.core.model.WarmCapacity;
 import io.edgebid.core.proto.DeclineReason;
 import io.edgebid.core.proto.LoadReport;
 import java.util.HashMap;
@@ -74,7 +74,7 @@ public final class LoadEstimate {
 
     /** Returns how many more tasks of a model the site's last report had room for on machines that have loaded it. */
     public int countWarmRoom(int modelHash) {
-        return WarmRoom.findCount(getReport(), modelHash);
+        return WarmCapacity.findCount(getReport(), modelHash);
     }
 
     /** Returns the resource that the last report lacks for {@code demand}. */

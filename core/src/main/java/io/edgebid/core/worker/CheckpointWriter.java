@@ -148,7 +148,7 @@ final class CheckpointWriter {
         }
         if (isNew(state)) {
             saveBytes(saver, state, /* isFinal= */ false, nowNanos);
-        } else if (saver.isSettled() || !state.isEmpty()) {
+        } else if (saver.hasConverged() || !state.isEmpty()) {
             saver.saveUnchanged(/* isFinal= */ false);
         }
     }
@@ -203,7 +203,7 @@ final class CheckpointWriter {
             if (isNew(state) && !finalStateTaken) {
                 saveBytes(saver, state, /* isFinal= */ false, nowNanos);
             }
-            return saver.isSettled();
+            return saver.hasConverged();
         }
         if (writingBlob || !isNew(state)) {
             return !writingBlob;

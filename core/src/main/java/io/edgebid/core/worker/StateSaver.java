@@ -118,7 +118,7 @@ final class StateSaver {
     }
 
     /** Returns whether the checkpoint is the latest state, or no save is left that could make it so. */
-    boolean isSettled() {
+    boolean hasConverged() {
         return saves.isEmpty() && (published == null ? unreplicated.isEmpty() : published.equals(latest));
     }
 
@@ -168,7 +168,7 @@ final class StateSaver {
     /** Saves a state that has not changed, if its checkpoint names other holders than it has now. */
     void refreshHolders() {
         if (isInUse()
-                && isSettled()
+                && hasConverged()
                 && saveError.isEmpty()
                 && (pointer == null || !pointer.getHoldersList().equals(listHolders()))) {
             saveUnchanged(/* isFinal= */ false);
@@ -340,7 +340,7 @@ final class StateSaver {
         }
         continueSaves();
         save.onSaved().run();
-        if (isSettled()) {
+        if (hasConverged()) {
             onPublished.accept(nowNanos);
         }
     }

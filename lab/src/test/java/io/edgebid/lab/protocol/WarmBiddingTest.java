@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
 import io.edgebid.core.model.Models;
-import io.edgebid.core.model.WarmRoom;
+import io.edgebid.core.model.WarmCapacity;
 import io.edgebid.core.negotiation.NegotiationPolicy;
 import io.edgebid.core.proto.Answer;
 import io.edgebid.core.proto.Bid;
@@ -126,7 +126,7 @@ class WarmBiddingTest extends AbstractWarmTest {
         changeReports(
                 site,
                 report -> report.toBuilder()
-                        .addWarmRoom(WarmRoom.encode(Models.hashName(CHAT.model()), TASK_COUNT))
+                        .addWarmRoom(WarmCapacity.encode(Models.hashName(CHAT.model()), TASK_COUNT))
                         .build());
         city.advanceMillis(3000);
     }

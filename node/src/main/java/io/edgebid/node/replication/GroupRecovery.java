@@ -176,15 +176,15 @@ final class GroupRecovery {
     }
 
     private boolean isBlocked(RecoveryQuorum quorum, long nowNanos) {
-        String obstacle = isForced() ? null : quorum.findObstacle();
-        if (obstacle != null && nowNanos - lastWarningNanos > WARNING_PERIOD_NANOS) {
+        String unmetPrecondition = isForced() ? null : quorum.findUnmetPrecondition();
+        if (unmetPrecondition != null && nowNanos - lastWarningNanos > WARNING_PERIOD_NANOS) {
             lastWarningNanos = nowNanos;
             LOGGER.warn(
                     "{} has no quorum and {}; after a permanent loss, run 'edgebid site recover'",
                     local.getId(),
-                    obstacle);
+                    unmetPrecondition);
         }
-        return obstacle != null;
+        return unmetPrecondition != null;
     }
 
     private boolean isNewHistory(GroupId group) {

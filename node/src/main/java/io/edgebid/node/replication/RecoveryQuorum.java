@@ -185,7 +185,7 @@ final class RecoveryQuorum {
 
     /** Returns why this node's log may lack a committed entry, unless an operator has accepted that by restoring it. */
     @Nullable
-    String findObstacle() {
+    String findUnmetPrecondition() {
         List<Integer> missingNodes = listMissingNodes();
         if (!missingNodes.isEmpty()) {
             return "waits for nodes " + missingNodes;
@@ -206,7 +206,7 @@ final class RecoveryQuorum {
 
     /** Returns whether a group that is founded now begins a new history. */
     boolean mayLoseEntries() {
-        return mayDisksLackEntries() || findObstacle() != null;
+        return mayDisksLackEntries() || findUnmetPrecondition() != null;
     }
 
     SiteDisks getDisks() {
