@@ -144,6 +144,13 @@ public record PlacementAnswer(
                 null);
     }
 
+    /** The Java client's own refusal. */
+    public static PlacementAnswer createUnsentRefusal(String id, String reason) {
+        String detail = "the site is short of processor time" + UNSENT_DETAIL_SUFFIX;
+        return new PlacementAnswer(
+                id, Outcome.REFUSED, null, null, null, null, null, null, null, null, null, 0, reason, null, List.of(), detail);
+    }
+
     public static PlacementAnswer createUnknown(String id, String detail) {
         return new PlacementAnswer(
                 id, Outcome.UNKNOWN, null, null, null, null, null, null, null, null, null, 0, null, null, null, detail);

@@ -17,6 +17,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -42,6 +43,7 @@ final class CallExecution<T> implements RetryLoop.Environment {
     private final EventLoop loop;
     private final List<NodeConnections> nodes;
     private final NodeSelector selector;
+    private final RequestThrottle throttle;
     private final CompletableFuture<T> result;
     private final long startNanos = System.nanoTime();
     private final List<Future<Response>> openAttempts = new ArrayList<>(1);
@@ -61,15 +63,37 @@ final class CallExecution<T> implements RetryLoop.Environment {
         this.loop = site.loop;
         this.nodes = site.nodes;
         this.selector = site.selector;
+        this.throttle = site.throttle;
         this.result = result;
         this.retryLoop = new RetryLoop(call.policy(), selector, site.detector, site, this);
     }
 
     void start() {
+        startDeadlineTimer();
+        retryLoop.startAttempt();
+    }
+
+    /** Starts the call when the site's {@link RequestThrottle} admits it, or else completes it with {@code refusal}. */
+    void startThrottled(String taskId, int priority, T refusal, Predicate<T> isServed) {
+        startDeadlineTimer();
+        throttle.enqueueRequest(
+                taskId,
+                priority,
+                startNanos,
+                () -> {
+                    retryLoop.startAttempt();
+                    return result.handle((value, failure) -> failure == null && isServed.test(value));
+                },
+                () -> {
+                    result.complete(refusal);
+                    finish();
+                });
+    }
+
+    private void startDeadlineTimer() {
         long remainingNanos = MILLISECONDS.toNanos(call.policy().timeoutMs) - getAgeNanos();
         // Unlike the timer's task, its listener also runs when closing the transport cancels the timer.
         deadlineTimer = loop.schedule(() -> {}, remainingNanos, NANOSECONDS).addListener(_ -> finish());
-        retryLoop.startAttempt();
     }
 
     @Override

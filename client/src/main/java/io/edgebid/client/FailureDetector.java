@@ -33,6 +33,14 @@ public final class FailureDetector {
 
         /** Starts a call with {@link RetryPolicy#FAILOVER} that only a leader can answer, and that changes nothing. */
         void queryLeader(Runnable onFinished);
+
+        /** A ping was answered after the least timeout, so its node is alive but short of processor time. */
+        default void onLatePing() {}
+
+        /** Returns whether many requests are open at a site that is short of processor time. */
+        default boolean isSaturated() {
+            return false;
+        }
     }
 
     private enum State {
@@ -64,6 +72,9 @@ public final class FailureDetector {
 
     /** The estimate follows a longer sample slowly, since that may include a stall of either side. */
     public void recordRoundTrip(long sampleNanos) {
+        if (roundTripNanos != UNMEASURED && sampleNanos > getPingTimeoutNanos()) {
+            environment.onLatePing();
+        }
         roundTripNanos = roundTripNanos == UNMEASURED
                 ? sampleNanos
                 : Math.min(sampleNanos, roundTripNanos + (sampleNanos - roundTripNanos) / 8);
@@ -92,6 +103,10 @@ public final class FailureDetector {
                 monitor.setTimer(0);
             }
         }
+    }
+
+    boolean isSaturated() {
+        return environment.isSaturated();
     }
 
     private long getPingTimeoutNanos() {
@@ -158,7 +173,9 @@ public final class FailureDetector {
                 setTimer(remainingNanos);
             } else if (roundTripNanos != UNMEASURED) {
                 state = State.PINGED;
-                setTimer(getPingTimeoutNanos());
+                // A saturated leader often waits that long for a core, and calls to its followers would slow its
+                // commits.
+                setTimer(isSaturated() ? NodeSelector.SLOW_ATTEMPT_TIMEOUT_NANOS : getPingTimeoutNanos());
                 environment.sendPing(index);
             }
         }

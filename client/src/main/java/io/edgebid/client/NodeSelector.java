@@ -86,6 +86,10 @@ public final class NodeSelector {
         return nowNanos - avoidedUntilNanos[index] < 0 || isSilent(index, nowNanos);
     }
 
+    boolean hasSilentNode(long nowNanos) {
+        return IntStream.range(0, silent.length).anyMatch(index -> isSilent(index, nowNanos));
+    }
+
     private boolean isSilent(int index, long nowNanos) {
         return silent[index] && nowNanos - silentUntilNanos[index] < 0;
     }

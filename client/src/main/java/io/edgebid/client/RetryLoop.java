@@ -105,7 +105,12 @@ public final class RetryLoop {
     }
 
     private void checkSilence(int nodeIndex, long attemptNanos) {
-        long delayNanos = selector.requestDuplicate(nodeIndex, attemptNanos, scheduler.nanoTime());
+        long nowNanos = scheduler.nanoTime();
+        long slowDelayNanos = attemptNanos + NodeSelector.SLOW_ATTEMPT_TIMEOUT_NANOS - nowNanos;
+        // Silence is usual at a saturated site, and a duplicate would add to its load.
+        long delayNanos = slowDelayNanos > 0 && detector.isSaturated()
+                ? Math.min(slowDelayNanos, NodeSelector.SILENCE_TIMEOUT_NANOS)
+                : selector.requestDuplicate(nodeIndex, attemptNanos, nowNanos);
         if (delayNanos > 0) {
             setTimer(delayNanos, () -> checkSilence(nodeIndex, attemptNanos));
         } else if (policy == RetryPolicy.EACH_NODE_ONCE && openNodes.cardinality() >= BROADCAST_THRESHOLD) {

@@ -3,6 +3,7 @@ package io.edgebid.client;
 import static io.netty.handler.codec.http.HttpMethod.DELETE;
 import static io.netty.handler.codec.http.HttpMethod.GET;
 import static io.netty.handler.codec.http.HttpMethod.POST;
+import static java.util.Objects.requireNonNullElse;
 
 import io.edgebid.api.ApiException;
 import io.edgebid.api.ApiLimits;
@@ -63,6 +64,7 @@ import org.jspecify.annotations.Nullable;
  * call with it. Futures complete on a thread of the transport, which their callbacks must not block.
  */
 public final class SiteClient {
+    private static final String OVERLOADED = "overloaded";
     private static final Pattern ETAG_PATTERN = Pattern.compile("\"[!#-~]*\"");
 
     private final SiteConnections site;
@@ -122,8 +124,10 @@ public final class SiteClient {
         return result;
     }
 
+    /** While the site is saturated, this client may refuse the call as {@code overloaded} without sending it. */
     public CompletableFuture<PlacementAnswer> submitTask(TaskSubmission task) {
-        return submitTask(task, generateKey());
+        return requestThrottledPlacement(
+                task.id(), requireNonNullElse(task.priority(), TaskSubmission.DEFAULT_PRIORITY), "/v1/tasks", task);
     }
 
     public CompletableFuture<PlacementAnswer> submitTask(TaskSubmission task, String idempotencyKey) {
@@ -165,8 +169,10 @@ public final class SiteClient {
         return callLeader(POST, "/v1/dry-run", task, generateKey(), DryRunAnswer.class);
     }
 
+    /** Throttled like {@link #submitTask(TaskSubmission)}, with the default priority. */
     public CompletableFuture<PlacementAnswer> offloadTask(String taskId) {
-        return offloadTask(taskId, generateKey());
+        return requestThrottledPlacement(
+                taskId, TaskSubmission.DEFAULT_PRIORITY, formatTaskTarget(taskId, "/offload"), null);
     }
 
     public CompletableFuture<PlacementAnswer> offloadTask(String taskId, String idempotencyKey) {
@@ -219,6 +225,7 @@ public final class SiteClient {
     }
 
     public CompletableFuture<TaskStatus> cancelTask(String taskId, String idempotencyKey) {
+        flushThrottledRequests(taskId);
         return callLeader(DELETE, formatTaskTarget(taskId, ""), null, idempotencyKey, TaskStatus.class);
     }
 
@@ -388,7 +395,28 @@ public final class SiteClient {
 
     private CompletableFuture<PlacementAnswer> requestPlacement(
             HttpMethod method, String taskId, String target, @Nullable Object body, String idempotencyKey) {
+        flushThrottledRequests(taskId);
         return convertUnknownOutcome(taskId, callLeader(method, target, body, idempotencyKey, PlacementAnswer.class));
+    }
+
+    /** Only for a generated key: a caller's key may repeat a request that was placed, so a refusal could be false. */
+    private CompletableFuture<PlacementAnswer> requestThrottledPlacement(
+            String taskId, int priority, String target, @Nullable Object body) {
+        CompletableFuture<PlacementAnswer> result = new CompletableFuture<>();
+        CallExecution<PlacementAnswer> execution = new CallExecution<>(
+                createCall(POST, target, body, generateKey(), PlacementAnswer.class, RetryPolicy.FAILOVER),
+                site,
+                result);
+        site.loop.execute(() -> execution.startThrottled(
+                taskId,
+                priority,
+                PlacementAnswer.createUnsentRefusal(taskId, OVERLOADED),
+                answer -> !OVERLOADED.equals(answer.reason())));
+        return convertUnknownOutcome(taskId, result);
+    }
+
+    private void flushThrottledRequests(String taskId) {
+        site.loop.execute(() -> site.throttle.flushRequests(taskId));
     }
 
     private static CompletableFuture<PlacementAnswer> convertUnknownOutcome(

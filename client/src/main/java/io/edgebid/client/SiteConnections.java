@@ -14,6 +14,7 @@ final class SiteConnections implements FailureDetector.Environment {
     final List<NodeConnections> nodes;
     final NodeSelector selector;
     final FailureDetector detector;
+    final RequestThrottle throttle;
 
     private final Consumer<Runnable> leaderQuery;
 
@@ -24,6 +25,7 @@ final class SiteConnections implements FailureDetector.Environment {
         loop = transport.assignEventLoop();
         selector = new NodeSelector(nodeCount, System.nanoTime());
         detector = new FailureDetector(nodeCount, selector, this);
+        throttle = new RequestThrottle(this, () -> selector.hasSilentNode(nanoTime()));
         SiteAuthority authority = access.nodeUrls().stream().anyMatch(SiteAccess::isEncrypted)
                 ? new SiteAuthority(access, transport.getHandshakeExecutor())
                 : null;
@@ -46,6 +48,16 @@ final class SiteConnections implements FailureDetector.Environment {
     public Runnable schedule(long delayNanos, Runnable action) {
         Future<?> timer = loop.schedule(action, delayNanos, NANOSECONDS);
         return () -> timer.cancel(false);
+    }
+
+    @Override
+    public void onLatePing() {
+        throttle.recordLatePing();
+    }
+
+    @Override
+    public boolean isSaturated() {
+        return throttle.isLimiting();
     }
 
     @Override

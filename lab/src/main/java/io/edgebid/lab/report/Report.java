@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * <p>Counts cover timed submissions and offloads. Each task that a shed asked for but did not choose is a refusal with
  * the reason {@code shed_shortfall}.
  *
- * @param unsentCount the part of {@code unknownCount} that never left the client
+ * @param unsentCount the refused and unknown requests that never left the client
  * @param penalizedWaitMs see {@link Waits}
  * @param waitOverTwoRoundTripsMs the wait of a remote placement, less two mean round trips to the winner
  * @param stateCost null for a simulation, or if no state moved
@@ -77,7 +77,7 @@ public record Report(
                 "Requests",
                 requestCount + " on " + processCount + " processes: " + placedCount + " placed, " + refusedCount
                         + " refused, " + unknownCount + " unknown"
-                        + (unsentCount > 0 ? " (" + unsentCount + " never sent)" : ""));
+                        + (unsentCount > 0 ? "; " + unsentCount + " never sent" : ""));
         rows.put(
                 "Placed share",
                 String.format(

@@ -64,7 +64,7 @@ class ReporterTest {
                                 PlacementAnswer.createUnknown(
                                         "unsent", detail + PlacementAnswer.UNSENT_DETAIL_SUFFIX)));
 
-        assertThat(Reporter.createReport(record.build()).formatSummary()).contains("2 unknown (1 never sent)");
+        assertThat(Reporter.createReport(record.build()).formatSummary()).contains("2 unknown; 1 never sent");
     }
 
     @Test

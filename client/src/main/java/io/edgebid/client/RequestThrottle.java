@@ -1,0 +1,130 @@
+package io.edgebid.client;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import java.util.ArrayDeque;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.NavigableSet;
+import java.util.Queue;
+import java.util.SequencedMap;
+import java.util.TreeSet;
+import java.util.concurrent.CompletionStage;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+
+/**
+ * Limits the open placement requests at a site that lacks the processor time even to refuse them. That takes two signs at
+ * once: a node answers a ping late, and requests queue at the site (journal/one-limiter.md). It has no I/O or clock of its
+ * own, and is confined to one event loop.
+ */
+final class RequestThrottle {
+    /** The limit is the number of answers within this time, so by Little's law it bounds the mean wait. */
+    private static final long TARGET_WAIT_NANOS = MILLISECONDS.toNanos(300);
+
+    /** The limit begins once a request has been open this long, so a burst of this length is sent whole. */
+    private static final long BURST_ALLOWANCE_NANOS = MILLISECONDS.toNanos(200);
+
+    /** Enough requests to share the site's commits, and to raise the limit again after a stall. */
+    static final int MIN_OPEN_COUNT = 24;
+
+    /** Leaves the site more than half of its time for a decision. */
+    private static final long QUEUE_TIMEOUT_NANOS = MILLISECONDS.toNanos(500);
+
+    /** Outlasts a call's timeout, so that a site that is too busy to respond at all stays throttled. */
+    private static final long LATE_PING_RETENTION_NANOS = MILLISECONDS.toNanos(3_000);
+
+    /** Its result is false after an {@code overloaded} refusal or a failure, which show no capacity. */
+    interface Sender extends Supplier<CompletionStage<Boolean>> {}
+
+    private record Entry(String taskId, int priority, long sequenceNumber, Sender sender) {}
+
+    private final Scheduler scheduler;
+    private final BooleanSupplier hasSilentNode;
+    private final Queue<Long> answerTimesNanos = new ArrayDeque<>();
+    /** The open requests, the oldest first. */
+    private final SequencedMap<Long, Long> sentNanosBySequenceNumber = new LinkedHashMap<>();
+    /** The last is sent first: the highest priority, and then the youngest, which has the most time left. */
+    private final NavigableSet<Entry> waiting =
+            new TreeSet<>(Comparator.comparingInt(Entry::priority).thenComparingLong(Entry::sequenceNumber));
+
+    private long sequenceNumber;
+    private long starvationEndNanos;
+
+    /** {@code hasSilentNode} says whether a node's answer to a ping is overdue. */
+    RequestThrottle(Scheduler scheduler, BooleanSupplier hasSilentNode) {
+        this.hasSilentNode = hasSilentNode;
+        this.scheduler = scheduler;
+        starvationEndNanos = scheduler.nanoTime();
+    }
+
+    /** Runs exactly one of the callbacks, now or within {@link #QUEUE_TIMEOUT_NANOS} of {@code calledNanos}. */
+    void enqueueRequest(String taskId, int priority, long calledNanos, Sender sender, Runnable onRefused) {
+        Entry entry = new Entry(taskId, priority, sequenceNumber++, sender);
+        sendWaitingRequests();
+        if (!mustWait()) {
+            sendRequest(entry);
+            return;
+        }
+        waiting.add(entry);
+        var _ = scheduler.schedule(calledNanos + QUEUE_TIMEOUT_NANOS - scheduler.nanoTime(), () -> {
+            sendWaitingRequests();
+            if (waiting.contains(entry) && !isLimiting()) {
+                sendRequest(entry);
+            } else if (waiting.remove(entry)) {
+                onRefused.run();
+            }
+        });
+    }
+
+    /** Sends the waiting requests about {@code taskId} in the order of their calls, so that a later call cannot overtake them. */
+    void flushRequests(String taskId) {
+        waiting.stream()
+                .filter(entry -> entry.taskId().equals(taskId))
+                .sorted(Comparator.comparingLong(Entry::sequenceNumber))
+                .toList()
+                .forEach(this::sendRequest);
+    }
+
+    void recordLatePing() {
+        starvationEndNanos = scheduler.nanoTime() + LATE_PING_RETENTION_NANOS;
+    }
+
+    /** Returns whether the site shows both signs. */
+    boolean isLimiting() {
+        return isAtLimit() && scheduler.nanoTime() - starvationEndNanos < 0;
+    }
+
+    /** A site that answers nothing may be too busy even for a ping, or in a failover. Requests wait, but are not refused. */
+    private boolean mustWait() {
+        return isLimiting() || (isAtLimit() && answerTimesNanos.isEmpty() && hasSilentNode.getAsBoolean());
+    }
+
+    private boolean isAtLimit() {
+        long nowNanos = scheduler.nanoTime();
+        while (!answerTimesNanos.isEmpty() && nowNanos - answerTimesNanos.element() >= TARGET_WAIT_NANOS) {
+            answerTimesNanos.remove();
+        }
+        return sentNanosBySequenceNumber.size() >= Math.max(MIN_OPEN_COUNT, answerTimesNanos.size())
+                && (!waiting.isEmpty()
+                        || nowNanos - sentNanosBySequenceNumber.firstEntry().getValue() >= BURST_ALLOWANCE_NANOS);
+    }
+
+    private void sendWaitingRequests() {
+        while (!waiting.isEmpty() && !mustWait()) {
+            sendRequest(waiting.last());
+        }
+    }
+
+    private void sendRequest(Entry entry) {
+        waiting.remove(entry);
+        sentNanosBySequenceNumber.put(entry.sequenceNumber(), scheduler.nanoTime());
+        var _ = entry.sender().get().thenAccept(served -> {
+            sentNanosBySequenceNumber.remove(entry.sequenceNumber());
+            if (served) {
+                answerTimesNanos.add(scheduler.nanoTime());
+            }
+            sendWaitingRequests();
+        });
+    }
+}
