@@ -35,6 +35,9 @@ final class SlowLeaderMonitor {
     /** One bit for each sample, the latest lowest. */
     private byte stalls;
 
+    /** The first stall since the latest time without any. */
+    private long firstStallNanos;
+
     private boolean sampling;
     /** Since the latest time without stalls. */
     private boolean warned;
@@ -75,13 +78,16 @@ final class SlowLeaderMonitor {
     }
 
     private void addSample(long stallNanos) {
+        firstStallNanos = stalls == 0 ? loop.nanoTime() : firstStallNanos;
         stalls = (byte) (stalls << 1 | (stallNanos >= MIN_STALL ? 1 : 0));
         warned &= stalls != 0;
         if (Integer.bitCount(Byte.toUnsignedInt(stalls)) < MIN_STALL_COUNT) {
             return;
         }
         reportNanosByNode.forEach((node, reportNanos) -> {
-            if (loop.nanoTime() - reportNanos < Timing.WORKER_HEARTBEAT_INTERVAL + Timing.REPLY_TIMEOUT) {
+            // An earlier report cannot tell whether the cause of the stalls affects that node too.
+            if (reportNanos - firstStallNanos >= 2 * SAMPLE_INTERVAL
+                    && loop.nanoTime() - reportNanos < Timing.WORKER_HEARTBEAT_INTERVAL + Timing.REPLY_TIMEOUT) {
                 warnOnce(node);
                 onSlow.accept(node);
             }

@@ -44,6 +44,19 @@ class SlowLeaderMonitorTest implements EventLoop {
         assertThat(successors).isEmpty();
     }
 
+    @Test
+    void skipsANodeWhoseReportPrecedesTheStalls() {
+        runSamples(FIT_REPORT, 0, 0);
+
+        monitor.recordReport(1, FIT_REPORT);
+        for (int count = 0; count < 8; count++) {
+            nowNanos = dueNanos + Timing.fromMillis(20);
+            timer.run();
+        }
+
+        assertThat(successors).isEmpty();
+    }
+
     private void runSamples(WorkerReport report, int latenessMs, int workMs) {
         monitor.startSampling();
         for (int count = 0; count < 20; count++) {
