@@ -81,8 +81,9 @@ public final class CachePlanner {
         CacheValues values = null;
         List<Reservation> holds = null;
         for (int machine : workers.getCommands().takeAssignedMachines()) {
-            // A hold can only make a copy required, so this settles most cases.
-            if (computeSpareMib(machine, listUnusedCopies(machine, List.of())) < 0) {
+            // A task or a hold can only make a copy required, so most cases need not read them.
+            if (computeSpareMib(machine, table.viewCopies(machine)) < 0
+                    && computeSpareMib(machine, listUnusedCopies(machine, List.of())) < 0) {
                 values = values == null ? new CacheValues(context, table) : values;
                 holds = holds == null ? reservations.listHolds() : holds;
                 evictExcess(machine, listUnusedCopies(machine, holds), values);

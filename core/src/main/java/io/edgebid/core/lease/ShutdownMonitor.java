@@ -7,8 +7,10 @@ import io.edgebid.core.model.Quorum;
 import io.edgebid.core.model.Timing;
 import io.edgebid.core.proto.Reservation;
 import io.edgebid.core.proto.TaskSpec;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Predicate;
 
 /** Which nodes have got SIGTERM, and whose leases their exit would end. */
@@ -18,6 +20,9 @@ public final class ShutdownMonitor {
     private final WorkerLeases workers;
     private final VoterProgress progress;
     private final Map<Integer, WorkerSession> sessionsByNode;
+    /** Each check of a machine's availability asks about these, so a scan of all sessions would make an admission quadratic. */
+    private final Set<WorkerSession> leavingSessions = new LinkedHashSet<>();
+
     /** The latest tick at which no shutdown was ending the quorum. */
     private long quorumStayingNanos = Timing.NEVER;
 
@@ -36,6 +41,14 @@ public final class ShutdownMonitor {
         this.progress = new VoterProgress(context, quorum);
 
         this.sessionsByNode = sessionsByNode;
+    }
+
+    void handleReport(WorkerSession session) {
+        if (session.isLeaving()) {
+            leavingSessions.add(session);
+        } else {
+            leavingSessions.remove(session);
+        }
     }
 
     void tick() {
@@ -71,7 +84,7 @@ public final class ShutdownMonitor {
 
     /** Returns whether a worker is shutting down, and has not yet handed over its tasks. */
     public boolean isAnyStopping() {
-        return sessionsByNode.values().stream().anyMatch(session -> session.isLeaving() && session.registered);
+        return leavingSessions.stream().anyMatch(session -> session.registered);
     }
 
     /** Returns whether the node has got SIGTERM. */
@@ -82,8 +95,7 @@ public final class ShutdownMonitor {
 
     /** Returns whether a node has got SIGTERM and has not exited. */
     public boolean isAnyLeaving() {
-        return sessionsByNode.values().stream()
-                .anyMatch(session -> session.isLeaving() && workers.isReporting(session.node));
+        return !leavingSessions.isEmpty() && leavingSessions.stream().anyMatch(session -> workers.isReporting(session.node));
     }
 
     /** Returns whether the nodes that shut down leave no quorum, so that every task is killed. */

@@ -86,6 +86,7 @@ public final class WorkerLeases {
                 || context.getAge(session.reportReceiptNanos) > Timing.WORKER_LEASE) {
             capabilities.handleReport(session, report);
             session.recordReport(report, context.getNowNanos());
+            shutdowns.handleReport(session);
         }
         // A new incarnation waits for the lease of the previous one, whose process may only be paused.
         WorkerRecord record = context.getLedger().findWorker(node);
@@ -322,7 +323,7 @@ public final class WorkerLeases {
         session.grantNanos = Math.max(session.grantNanos, session.reportReceiptNanos);
         commands.getCommand(session).setWorkerLeaseNanos(Timing.WORKER_LEASE);
         for (int machine : session.machines) {
-            for (Reservation reservation : context.getLedger().getReservations().listHostedOnMachine(machine)) {
+            for (Reservation reservation : context.getLedger().getReservations().viewHostedOnMachine(machine)) {
                 if (reservation.getGenerationId() != 0) {
                     session.siteLeases.add(siteLeases.getLeaseId(reservation));
                 }
