@@ -107,6 +107,11 @@ public final class TaskTable {
         return byHost.containsGroup(host);
     }
 
+    /** Counts the tasks that are placed at {@code site}, and those that move there. */
+    public int countTasksAt(String site) {
+        return byHost.countRows(site) + byWinner.countRows(site);
+    }
+
     public boolean hasWinnersAt(String site) {
         return byWinner.containsGroup(site);
     }

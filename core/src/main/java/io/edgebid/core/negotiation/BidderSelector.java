@@ -2,6 +2,8 @@ package io.edgebid.core.negotiation;
 
 import io.edgebid.core.leader.LeaderContext;
 import io.edgebid.core.lease.SiteLeaseGrantor;
+import io.edgebid.core.model.DeviceNeeds;
+import io.edgebid.core.model.Resources;
 import io.edgebid.core.model.Timing;
 import io.edgebid.core.negotiation.BidderFilter.Likelihood;
 import io.edgebid.core.peer.LoadEstimate;
@@ -12,10 +14,13 @@ import io.edgebid.core.peer.Radius;
 import io.edgebid.core.proto.TaskSpec;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SequencedMap;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Chooses who gets a round's announcement. It gathers what the origin knows, and passes it through {@link BidderFilter},
@@ -40,8 +45,8 @@ final class BidderSelector {
     /** With this few likely bidders, the origin looks for further candidates. */
     private static final int SHORTAGE_SITE_COUNT = 3;
 
-    /** A site that has just declined would decline again. */
-    private static final long ASK_AGAIN_DELAY = Timing.fromMillis(40);
+    /** A site's room changes little in this time: one that has declined would do so again, and a ranking still holds. */
+    private static final long ROOM_STABILITY_TIME = Timing.fromMillis(40);
     /** Longer than a failover, so a site that is silent for this long is not worth waiting for. */
     private static final long OUTAGE_SILENCE = Timing.fromMillis(1500);
 
@@ -51,6 +56,11 @@ final class BidderSelector {
     /** A site that gets the batch's next tasks too, until its estimated room falls to {@code minRoomShare}. */
     private record SharedBidder(Peer peer, double minRoomShare) {}
 
+    /** The likely bidders of an earlier task, with their weights and their room for its {@code resources}. */
+    @SuppressWarnings("ArrayRecordComponent") // Never compared or modified.
+    private record Ranking(
+            List<Peer> sites, double[] weights, List<SiteEstimate> estimates, Resources resources, long timeNanos) {}
+
     private final LeaderContext context;
     private final PeerTable peers;
     private final Prober prober;
@@ -59,9 +69,16 @@ final class BidderSelector {
     private final LimitDistribution limits = new LimitDistribution();
     private final BidDelays bidDelays;
 
-    // These last for one batch. The candidates are sorted nearest first, and empty until the batch needs them.
+    /** The oldest first. Scoring every candidate for each task was a large part of a busy origin's work (journal/selection.md). */
+    private final SequencedMap<Long, Ranking> rankingsByLimitNanos = new LinkedHashMap<>();
+
+    // These last for one batch.
     private final Map<Long, SharedBidder> sharedBiddersByReachNanos = new HashMap<>();
+    private boolean candidatesLoaded;
+
+    /** Nearest first, as of the latest batch that has scored them. */
     private List<Peer> candidates = List.of();
+
     private long radiusNanos;
 
     BidderSelector(
@@ -85,24 +102,34 @@ final class BidderSelector {
 
     void startBatch() {
         sharedBiddersByReachNanos.clear();
-        candidates = List.of();
+        candidatesLoaded = false;
+        while (!rankingsByLimitNanos.isEmpty()
+                && context.getAge(rankingsByLimitNanos.firstEntry().getValue().timeNanos()) >= ROOM_STABILITY_TIME) {
+            rankingsByLimitNanos.pollFirstEntry();
+        }
     }
 
     /** Tasks of one batch that may go equally far share a bidder, and so its envelopes and commits. */
     Selection selectBidders(Negotiation negotiation, boolean burst) {
-        loadCandidates();
         // Only declines widen a round. Late replies mean overload or a fault, where more holds would do harm.
         int doublingCount = negotiation.hasUndecidedOffer() ? 0 : Math.min(negotiation.roundCount, MAX_BIDDER_COUNT);
         int bidderCount = (burst ? policy.burstBidderCount() : policy.quietBidderCount()) << doublingCount;
         if (bidderCount > 1 || negotiation.roundCount > 0 || policy.addressing() != null) {
+            loadCandidates();
             return drawBidders(negotiation, candidates, bidderCount);
         }
         long reachNanos = Math.min(negotiation.limitNanos, radiusNanos);
         SharedBidder shared = sharedBiddersByReachNanos.get(reachNanos);
-        if (shared != null && canShare(negotiation, shared)) {
+        if (shared != null
+                && shared.peer().getLoad().getUnannouncedShare() > shared.minRoomShare()
+                && isLikelyBidder(negotiation, shared.peer())) {
             return new Selection(List.of(shared.peer()), false);
         }
-        Selection selection = drawBidders(negotiation, candidates, 1);
+        Selection selection = shared == null ? drawFromRanking(negotiation) : null;
+        if (selection == null) {
+            loadCandidates();
+            selection = drawBidders(negotiation, candidates, 1);
+        }
         if (selection.bidders().size() == 1) {
             Peer peer = selection.bidders().getFirst();
             double roomShare = peer.getLoad().getUnannouncedShare();
@@ -126,7 +153,8 @@ final class BidderSelector {
     }
 
     private void loadCandidates() {
-        if (candidates.isEmpty()) {
+        if (!candidatesLoaded) {
+            candidatesLoaded = true;
             candidates = peers.listNearestCandidates(Integer.MAX_VALUE);
             if (policy.addressing() != null) {
                 candidates = policy.addressing().selectRecipients(candidates);
@@ -140,10 +168,27 @@ final class BidderSelector {
         return peer.getSilenceNanos(context.getNowNanos()) > OUTAGE_SILENCE || leases.isRevoked(peer.getId());
     }
 
-    private boolean canShare(Negotiation negotiation, SharedBidder shared) {
-        Peer peer = shared.peer();
-        return peer.getLoad().getUnannouncedShare() > shared.minRoomShare()
-                && negotiation.isWithinLimit(peer)
+    /** Returns null unless a recent ranking yields a site that suits this task, and has kept most of its room since. */
+    private @Nullable Selection drawFromRanking(Negotiation negotiation) {
+        Ranking ranking = rankingsByLimitNanos.get(negotiation.limitNanos);
+        // A larger task's ranking lacks the sites whose room is in small pieces.
+        if (ranking == null || ranking.resources().acceleratorSlots() > negotiation.resources.acceleratorSlots()) {
+            return null;
+        }
+        for (int index : WeightedSampler.sampleIndexes(ranking.weights(), 1, context.getRandom())) {
+            Peer peer = ranking.sites().get(index);
+            double room = peer.getLoad().estimateRoom(ranking.resources(), context.getNowNanos());
+            if (room >= (1 - SHARED_ROOM_FRACTION) * ranking.estimates().get(index).room()
+                    && !isUnreachable(peer)
+                    && isLikelyBidder(negotiation, peer)) {
+                return new Selection(List.of(peer), false);
+            }
+        }
+        return null;
+    }
+
+    private boolean isLikelyBidder(Negotiation negotiation, Peer peer) {
+        return negotiation.isWithinLimit(peer)
                 && negotiation.allowsSite(peer)
                 && (!negotiation.isCold(peer) || candidates.stream().noneMatch(negotiation::isWarm))
                 && classify(negotiation, peer, 1) == Likelihood.HIGH
@@ -153,8 +198,11 @@ final class BidderSelector {
     private Selection drawBidders(Negotiation negotiation, List<Peer> sites, int bidderCount) {
         List<Peer> allowed = new ArrayList<>(sites.size());
         int eligibleCount = 0;
+        boolean restricted = sites.size() != candidates.size() || !negotiation.offers.isEmpty();
         for (Peer peer : sites) {
-            if (negotiation.allowsSite(peer) && !isUnreachable(peer)) {
+            if (!negotiation.allowsSite(peer)) {
+                restricted = true;
+            } else if (!isUnreachable(peer)) {
                 allowed.add(peer);
                 eligibleCount += negotiation.isWithinLimit(peer) ? 1 : 0;
             }
@@ -180,6 +228,7 @@ final class BidderSelector {
                 continue;
             }
             Likelihood likelihood = classify(negotiation, peer, eligibleCount);
+            restricted |= likelihood != Likelihood.HIGH && isExcludedBySpec(negotiation.demand, peer);
             SiteEstimate estimate = likelihood == Likelihood.HIGH ? estimateSite(negotiation, peer) : null;
             if (estimate != null && estimate.room() >= LIKELY_ROOM) {
                 estimates.add(estimate);
@@ -187,7 +236,7 @@ final class BidderSelector {
                     likely.add(peer);
                 }
             } else if (eligible && likelihood != Likelihood.NONE) {
-                if (previous != null && context.getAge(previous.getChangeNanos()) < ASK_AGAIN_DELAY) {
+                if (previous != null && context.getAge(previous.getChangeNanos()) < ROOM_STABILITY_TIME) {
                     worthWaiting = true;
                 } else {
                     unlikely.add(peer);
@@ -211,8 +260,20 @@ final class BidderSelector {
         }
         double[] weights = new BidderScorer(radiusNanos, growth, limits, policy.steering())
                 .scoreSites(estimates, negotiation.limitNanos);
+        if (!restricted) {
+            rankingsByLimitNanos.putLast(
+                    negotiation.limitNanos,
+                    new Ranking(likely, weights.clone(), estimates, negotiation.resources, context.getNowNanos()));
+        }
         discountColdSites(negotiation, likely, weights);
         return new Selection(sample(likely, weights, Math.min(bidderCount, MAX_BIDDER_COUNT)), worthWaiting);
+    }
+
+    /** Returns whether the site might take another task of the same size. */
+    private static boolean isExcludedBySpec(Demand demand, Peer peer) {
+        return peer.lacksModel(demand.spec())
+                || DeviceNeeds.areDeclared(demand.spec())
+                || demand.findExceededQuota(peer.getLoad().getReport()) != null;
     }
 
     /** Does nothing if none is warm, or every task would go to the few sites that have never reported. */
@@ -254,7 +315,7 @@ final class BidderSelector {
                 // The report was half a round trip old on arrival, and the announcement takes the other half.
                 load.estimateUncertainty(negotiation.resources, context.getNowNanos() + rttNanos),
                 peer.getRtt().isBorderline(negotiation.limitNanos),
-                load.isAtHoldCap() || bidDelays.isSlow(peer, context.getNowNanos()));
+                load.isAtOriginLimit(context.getLedger().getTasks().countTasksAt(peer.getId())) || bidDelays.isSlow(peer, context.getNowNanos()));
     }
 
     private List<Peer> sample(List<Peer> pool, double[] weights, int count) {

@@ -68,7 +68,7 @@ final class Offer {
         }
         state = newState;
         changeNanos = nowNanos;
-        freeMemoryMib = sumReportedMemoryMib();
+        freeMemoryMib = peer.getLoad().getReportedRoom().memoryMib();
     }
 
     /**
@@ -86,13 +86,7 @@ final class Offer {
         return concernsMemory
                 && peer.getLoad().fitsReported(negotiation.resources)
                 && negotiation.demand.findExceededQuota(peer.getLoad().getReport()) == null
-                && sumReportedMemoryMib() <= freeMemoryMib;
-    }
-
-    private long sumReportedMemoryMib() {
-        return peer.getLoad().getReport().getFreeMemoryMibList().stream()
-                .mapToLong(Integer::longValue)
-                .sum();
+                && peer.getLoad().getReportedRoom().memoryMib() <= freeMemoryMib;
     }
 
     boolean hasBid() {

@@ -101,7 +101,7 @@ final class CandidateSearch {
                             || peer.getLoad().getReport().getShedding())
                     .min(Comparator.comparingDouble(
                             peer -> peer.getLoad().estimateRoom(trial.demand(), context.getNowNanos())))
-                    .ifPresent(fullest -> candidates.set(candidates.indexOf(fullest), trial.peer()));
+                    .ifPresent(fullest -> peers.replaceCandidate(fullest, trial.peer()));
         }
     }
 }

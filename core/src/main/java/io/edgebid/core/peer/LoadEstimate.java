@@ -46,6 +46,11 @@ public final class LoadEstimate {
         return reported.report;
     }
 
+    /** Returns the sum of what the last report shows as free. */
+    public Resources getReportedRoom() {
+        return reported.sum;
+    }
+
     public long getReportNanos() {
         return reportNanos;
     }
@@ -100,9 +105,13 @@ public final class LoadEstimate {
         return (reportNanos == Timing.NEVER ? priorFreeFraction : 1) - announced.getDominantShare(reported.sum);
     }
 
-    /** Returns whether the holds for this origin's unanswered announcements would make the site decline another. */
-    public boolean isAtHoldCap() {
-        return HoldCap.isReached(announcedCount, announced, reported.sum);
+    /**
+     * Returns whether the holds for this origin's unanswered announcements, with its {@code taskCount} tasks
+     * there, would make the site decline another.
+     */
+    public boolean isAtOriginLimit(int taskCount) {
+        return taskCount + announcedCount >= ReservationTable.MAX_COUNT_PER_FOREIGN_ORIGIN
+                || HoldCap.isReached(announcedCount, announced, reported.sum);
     }
 
     /** Returns how many tasks of this size the site gains per second, if a recent report tells. */

@@ -6,7 +6,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.edgebid.core.model.Timing;
 import io.edgebid.core.negotiation.NegotiationPolicy;
 import io.edgebid.core.proto.Answer;
+import io.edgebid.core.ledger.ReservationTable;
 import io.edgebid.core.proto.ClientReply;
+import io.edgebid.core.proto.ClientRequest;
+import io.edgebid.core.proto.SubmitTask;
+import io.edgebid.core.proto.TaskSpec;
 import io.edgebid.core.proto.SiteMessage;
 import io.edgebid.lab.emulation.Slowdown;
 import io.edgebid.lab.simulation.CityFixture;
@@ -89,6 +93,44 @@ class BidderChoiceTest extends AbstractProtocolTest {
 
         assertThat(answers).allMatch(Answer::getStarted);
         assertThat(declines.listFrames()).isEmpty();
+    }
+
+    @Test
+    void announcesNoMoreTasksThanASiteTakesFromOneOrigin() {
+        startCity(5000);
+        for (int index = 0; index < ReservationTable.MAX_COUNT_PER_FOREIGN_ORIGIN; index++) {
+            var _ = startPinnedSubmission(HOST);
+            city.advanceMillis(0.25);
+        }
+        city.advanceMillis(500);
+        var declines = city.recordFrames(CityFixture.hasMessage(SiteMessage::hasDecline));
+
+        List<Answer> answers = submitTasks(100, 2);
+
+        assertThat(answers).allMatch(Answer::getStarted);
+        assertThat(declines.listFrames()).isEmpty();
+    }
+
+    @Test
+    void doesNotSendOtherTasksWhereAPinnedOneHasGone() {
+        startCity(1000);
+        List<CompletableFuture<ClientReply>> replies = new ArrayList<>();
+
+        for (int index = 0; index < 150; index++) {
+            var _ = startPinnedSubmission(HOST);
+            city.advanceMillis(1);
+            replies.addAll(startSubmissions(1, 1));
+        }
+
+        assertThat(countPlacements(awaitAnswers(replies), HOST)).isLessThan(75);
+    }
+
+    private CompletableFuture<ClientReply> startPinnedSubmission(String site) {
+        TaskSpec.Builder task = createTask(TASK + taskCount++).setMemoryMib(1).setUplinkMbps(0);
+        return city.startRequest(
+                ORIGIN,
+                ClientRequest.newBuilder()
+                        .setSubmit(SubmitTask.newBuilder().setSpec(task).setHost(site)));
     }
 
     private void startCity(int slotsPerMachine) {
