@@ -148,7 +148,22 @@ public record PlacementAnswer(
     public static PlacementAnswer createUnsentRefusal(String id, String reason) {
         String detail = "the site is short of processor time" + UNSENT_DETAIL_SUFFIX;
         return new PlacementAnswer(
-                id, Outcome.REFUSED, null, null, null, null, null, null, null, null, null, 0, reason, null, List.of(), detail);
+                id,
+                Outcome.REFUSED,
+                null,
+                null,
+                null,
+                null,
+                null,
+                null,
+                null,
+                null,
+                null,
+                0,
+                reason,
+                null,
+                List.of(),
+                detail);
     }
 
     public static PlacementAnswer createUnknown(String id, String detail) {

@@ -95,7 +95,8 @@ public final class ShutdownMonitor {
 
     /** Returns whether a node has got SIGTERM and has not exited. */
     public boolean isAnyLeaving() {
-        return !leavingSessions.isEmpty() && leavingSessions.stream().anyMatch(session -> workers.isReporting(session.node));
+        return !leavingSessions.isEmpty()
+                && leavingSessions.stream().anyMatch(session -> workers.isReporting(session.node));
     }
 
     /** Returns whether the nodes that shut down leave no quorum, so that every task is killed. */

@@ -178,7 +178,9 @@ final class BidderSelector {
         for (int index : WeightedSampler.sampleIndexes(ranking.weights(), 1, context.getRandom())) {
             Peer peer = ranking.sites().get(index);
             double room = peer.getLoad().estimateRoom(ranking.resources(), context.getNowNanos());
-            if (room >= (1 - SHARED_ROOM_FRACTION) * ranking.estimates().get(index).room()
+            if (room
+                            >= (1 - SHARED_ROOM_FRACTION)
+                                    * ranking.estimates().get(index).room()
                     && !isUnreachable(peer)
                     && isLikelyBidder(negotiation, peer)) {
                 return new Selection(List.of(peer), false);
@@ -315,7 +317,8 @@ final class BidderSelector {
                 // The report was half a round trip old on arrival, and the announcement takes the other half.
                 load.estimateUncertainty(negotiation.resources, context.getNowNanos() + rttNanos),
                 peer.getRtt().isBorderline(negotiation.limitNanos),
-                load.isAtOriginLimit(context.getLedger().getTasks().countTasksAt(peer.getId())) || bidDelays.isSlow(peer, context.getNowNanos()));
+                load.isAtOriginLimit(context.getLedger().getTasks().countTasksAt(peer.getId()))
+                        || bidDelays.isSlow(peer, context.getNowNanos()));
     }
 
     private List<Peer> sample(List<Peer> pool, double[] weights, int count) {

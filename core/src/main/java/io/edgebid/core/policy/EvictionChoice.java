@@ -43,6 +43,9 @@ final class EvictionChoice {
             double freedResources,
             long restoreSeconds) {}
 
+    /** The fields of a spec that decide its nearest destination. */
+    private record Shape(Resources resources, int priority, List<String> allowedDistricts) {}
+
     /**
      * Tasks with a destination, then those that can be ready in time, the lowest priority, a warm destination, the most relief
      * for the least work, and the most sites to choose from.
@@ -59,7 +62,7 @@ final class EvictionChoice {
     private final PeerTable peers;
     private final List<Reservation> leaving;
     private final Cost cost;
-    private final Map<TaskSpec, Optional<Peer>> nearestDestinationsByShape = new HashMap<>();
+    private final Map<Shape, Optional<Peer>> nearestDestinationsByShape = new HashMap<>();
     /** For each model, the farthest site that each total of warm room needs. */
     private final Map<String, NavigableMap<Long, Peer>> warmSitesByModel = new HashMap<>();
 
@@ -135,15 +138,9 @@ final class EvictionChoice {
 
     /** Returns whether a site within the limit reports room. For a foreign task, this site's round trips are a guess. */
     boolean hasDestination(TaskSpec spec) {
-        TaskSpec shape = TaskSpec.newBuilder()
-                .setAcceleratorSlots(spec.getAcceleratorSlots())
-                .setMemoryMib(spec.getMemoryMib())
-                .setUplinkMbps(spec.getUplinkMbps())
-                .setPriority(spec.getPriority())
-                .addAllAllowedDistricts(spec.getAllowedDistrictsList())
-                .build();
+        Shape shape = new Shape(Resources.of(spec), spec.getPriority(), spec.getAllowedDistrictsList());
         return nearestDestinationsByShape
-                .computeIfAbsent(shape, this::findNearestDestination)
+                .computeIfAbsent(shape, _ -> findNearestDestination(spec))
                 .filter(peer -> peer.isWithinLimit(Timing.fromLatencyLimit(spec.getLatencyLimitMs())))
                 .isPresent();
     }
@@ -193,14 +190,14 @@ final class EvictionChoice {
         return sitesByTotal;
     }
 
-    private Optional<Peer> findNearestDestination(TaskSpec shape) {
-        Resources demand = Resources.of(shape);
+    private Optional<Peer> findNearestDestination(TaskSpec spec) {
+        Resources demand = Resources.of(spec);
         return listNearestFirst().stream()
-                .filter(peer -> peer.getSite().isInAllowedDistrict(shape)
+                .filter(peer -> peer.getSite().isInAllowedDistrict(spec)
                         && peer.getLoad().fitsReported(demand)
                         && Quotas.findExceeded(
                                         peer.getLoad().getReport().getQuotasList(),
-                                        shape,
+                                        spec,
                                         MoveCause.MOVE_CAUSE_MAKE_ROOM)
                                 == null)
                 .findFirst();

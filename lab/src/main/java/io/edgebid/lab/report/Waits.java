@@ -13,7 +13,8 @@ final class Waits {
     /** The deadline of an answer. */
     private static final double PENALTY_MS = 2_000;
 
-    private static final Set<String> PENALIZED_REASONS = Set.of("deadline_exceeded", "overloaded", Answer.UNSENT_REASON);
+    private static final Set<String> PENALIZED_REASONS =
+            Set.of("deadline_exceeded", "overloaded", Answer.UNSENT_REASON);
 
     private final long firstFaultUs;
 

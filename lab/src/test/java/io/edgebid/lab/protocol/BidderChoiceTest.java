@@ -3,15 +3,15 @@ package io.edgebid.lab.protocol;
 import static io.edgebid.lab.simulation.CityFixture.createTask;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.edgebid.core.ledger.ReservationTable;
 import io.edgebid.core.model.Timing;
 import io.edgebid.core.negotiation.NegotiationPolicy;
 import io.edgebid.core.proto.Answer;
-import io.edgebid.core.ledger.ReservationTable;
 import io.edgebid.core.proto.ClientReply;
 import io.edgebid.core.proto.ClientRequest;
+import io.edgebid.core.proto.SiteMessage;
 import io.edgebid.core.proto.SubmitTask;
 import io.edgebid.core.proto.TaskSpec;
-import io.edgebid.core.proto.SiteMessage;
 import io.edgebid.lab.emulation.Slowdown;
 import io.edgebid.lab.simulation.CityFixture;
 import java.util.ArrayList;
