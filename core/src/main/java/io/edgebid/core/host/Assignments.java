@@ -1,5 +1,7 @@
 package io.edgebid.core.host;
 
+import io.edgebid.core.proto.MoveCause;
+import io.edgebid.core.proto.TaskKind;
 import io.edgebid.core.leader.LeaderContext;
 import io.edgebid.core.lease.SiteLeaseHolder;
 import io.edgebid.core.lease.WorkerLeases;
@@ -37,6 +39,9 @@ record Assignments(LeaderContext context, WorkerLeases workers, SiteLeaseHolder 
         return describeTask(moved.build())
                 .setRevision(revision)
                 .setRestoreMs(target.getRestoreMs())
+                .setStateOptional(target.getRestoreMs() == 0
+                        && reservation.getSpec().getKind() != TaskKind.TASK_KIND_CHAT
+                        && target.getCause() != MoveCause.MOVE_CAUSE_UPDATE)
                 .build();
     }
 

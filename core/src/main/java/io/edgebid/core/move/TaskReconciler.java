@@ -555,9 +555,10 @@ public final class TaskReconciler {
     }
 
     private void advancePreparation(Allocation source, Allocation winner) {
-        if (precopy == null) {
+        SavedState state = facts.getSavedState();
+        // A task's first large state may be stored only during the preparation.
+        if (precopy == null || (state.stored() && !precopy.sentState().stored())) {
             // A revision waits for a large state, so the one that starts the model's load has none.
-            SavedState state = facts.getSavedState();
             precopy = Precopy.start(
                     facts.getFreshId(), state.large() && !winner.hasReached(Phase.COMMITTED) ? SavedState.NONE : state);
         }

@@ -11,5 +11,11 @@ import java.util.List;
  * @param holders those that the ledger names, the likeliest first
  * @param otherNodes asked too if no holder has {@code expected}, as after a restore, but not waited for
  * @param urgent the task is about to start, and not only being prepared
+ * @param copyOptional the fetch may end as {@link StateResult.Reason#DEFERRED}
  */
-public record FetchRequest(StateReference expected, List<NodeId> holders, List<NodeId> otherNodes, boolean urgent) {}
+public record FetchRequest(
+        StateReference expected, List<NodeId> holders, List<NodeId> otherNodes, boolean urgent, boolean copyOptional) {
+    public FetchRequest(StateReference expected, List<NodeId> holders, List<NodeId> otherNodes, boolean urgent) {
+        this(expected, holders, otherNodes, urgent, /* copyOptional= */ false);
+    }
+}

@@ -22,6 +22,8 @@ public sealed interface StateResult {
         LOST,
         /** No holder replies. Only a fetch that is not urgent gives up for this. */
         UNREACHABLE,
+        /** The state changes wholly, so its source sends only the last. This node has room for that, and stays subscribed. */
+        DEFERRED,
         /** The state was removed, or a later load or fetch has replaced this one. */
         CANCELLED
     }

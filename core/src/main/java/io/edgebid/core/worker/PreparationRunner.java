@@ -158,7 +158,7 @@ final class PreparationRunner {
             if (!result.failure().isEmpty()) {
                 preparation.status.setFailure(result.failure());
                 preparation.cancel();
-            } else if (result.content() == null && preparation.execution != null) {
+            } else if (result.content() == null && result.checkpoint().hasStored() && preparation.execution != null) {
                 preparation.execution.updateFromFile(nowNanos);
             }
             restoreState(

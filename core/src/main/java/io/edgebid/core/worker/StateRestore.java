@@ -72,7 +72,8 @@ final class StateRestore {
                 stored.getState(),
                 holders,
                 states.getSelector().listNodes(assignment.getOrigin()),
-                /* urgent= */ assignment.getExecutionId() != 0);
+                /* urgent= */ assignment.getExecutionId() != 0,
+                assignment.getStateOptional());
         Runnable previousCanceller = fetchCanceller;
         fetchCanceller = states.getStore().fetchState(stored.getKey(), request, fetched -> {
             if (requestId != requestCount) {
@@ -90,6 +91,9 @@ final class StateRestore {
                             "its checkpoint of %d bytes is lost: %s"
                                     .formatted(stored.getState().getSizeBytes(), failure.message()),
                             ""));
+                case StateResult.Failure failure
+                when failure.reason() == StateResult.Reason.DEFERRED ->
+                    finish.accept(new Result(Checkpoint.getDefaultInstance(), null, "", ""));
                 case StateResult.Failure failure -> finish.accept(describeFailure(checkpoint, failure.message()));
             }
         });

@@ -58,6 +58,45 @@ class StoredStateTest extends AbstractCheckpointTest {
     }
 
     @Test
+    void statesThatChangeWhollyCrossTheLinkOnce() {
+        startCity(CityFixture.builder()
+                .addSite(createSiteWithOneWorker(ORIGIN, 20))
+                .addSite(createSiteWithOneWorker(HOST, 20)));
+        city.getSimulation().getNetwork().setBandwidth(ORIGIN, 100);
+        List<String> ids = createIds(TASK, 20);
+        ids.forEach(id -> assertPlaced(
+                city.submitTask(ORIGIN, createDeclaredTask(id, 1 << 18, 1 << 25).setMemoryMib(100)), ORIGIN));
+        city.advanceMillis(8000);
+        FrameCapture chunks =
+                city.recordFrames(CityFixture.isFrom(ORIGIN).and(sent -> isChunk(sent) && !sent.isLocal()));
+
+        ids.forEach(id -> {
+            var _ = city.startOffload(ORIGIN, id);
+        });
+        city.advanceMillis(4000);
+
+        ids.forEach(id -> assertExecutionSites(id, ORIGIN, HOST));
+        assertThat(countStateBytes(chunks)).isBetween(20L << 18, 26L << 18);
+        city.assertSafety();
+    }
+
+    @Test
+    void firstStateThatIsSavedDuringAPreparationIsCopiedBeforeTheStop() {
+        startCity(CityFixture.builder()
+                .addSite(createSiteWithOneWorker(ORIGIN, 4))
+                .addSite(createSiteWithOneWorker(HOST, 4)));
+        assertPlaced(city.submitTask(ORIGIN, createDeclaredTask(TASK, 2 << 20, 1000)), ORIGIN);
+        city.runUntil(() -> city.getTask(ORIGIN, TASK).getReady(), 3000);
+        city.advanceMillis(600);
+        FrameCapture finalChunks = city.recordFrames(sent -> !sent.isLocal()
+                && sent.frame().getStateTransfer().getChunks().getState().getIsFinal());
+
+        awaitNextExecution(() -> city.offloadTask(ORIGIN, TASK), 3000);
+
+        assertThat(countStateBytes(finalChunks)).isBetween(1L, 1L << 15);
+    }
+
+    @Test
     void stateLeavesItsSiteAtItsNodesShareOfTheCheckpointRate() {
         SitePolicy policy = Json.parse(Json.toBytes(Map.of("checkpoint_rate_mbps", 16)), SitePolicy.class, "policy");
         startCity(CityFixture.builder()

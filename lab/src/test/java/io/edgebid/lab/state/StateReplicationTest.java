@@ -1,5 +1,6 @@
 package io.edgebid.lab.state;
 
+import io.edgebid.core.model.Timing;
 import static io.edgebid.lab.state.StoreCity.CHUNK_BYTES;
 import static io.edgebid.lab.state.StoreCity.MIB;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -39,6 +40,30 @@ class StateReplicationTest {
 
         assertThat(city.chunkBytesSent).isEqualTo(NOMINAL_MIB + 3 * 4096);
         assertThat(replica.readContent(KEY, task.state)).isEqualTo(task.file.content);
+    }
+
+    @Test
+    void periodicCopiesOfSeveralTasksLeaveTogether() {
+        List<TestExecution> tasks = new ArrayList<>();
+        for (int index = 0; index < 8; index++) {
+            tasks.add(TestExecution.start(city, source, StoreCity.createKey("task-" + index), CHUNK_BYTES));
+            source.store.setPlan(
+                    tasks.getLast().key,
+                    new StatePlan(List.of(new StatePlan.Group(List.of(replica.id), 1)), Timing.fromSeconds(3)));
+            tasks.getLast().saveAndWait();
+        }
+        city.advanceMillis(4050);
+        city.chunkBytesSent = 0;
+
+        for (TestExecution each : tasks) {
+            each.changeBytes(0, 1);
+            each.saveAndWait();
+            city.advanceMillis(100);
+        }
+        assertThat(city.chunkBytesSent).isZero();
+        city.advanceMillis(250);
+
+        assertThat(tasks).allMatch(each -> each.state.equals(replica.getStatus(each.key).newest()));
     }
 
     @Test

@@ -110,6 +110,20 @@ class StateStorageTest {
     }
 
     @Test
+    void smallChangesStayInFewWritesAsTheFileAges() {
+        TestExecution task = TestExecution.start(city, node, KEY, 2 * MIB);
+        task.changedSharePerSecond = 0.04;
+        task.saveEverySecond();
+        city.advanceMillis(500_000);
+        node.writeCount = 0;
+
+        city.advanceMillis(100_000);
+
+        // Each save has about 21 chunks, and each commit writes the index once.
+        assertThat(node.writeCount).isLessThan(100 * 7);
+    }
+
+    @Test
     void fullStoreRefusesASaveAndKeepsItsStatesUntilOneIsRemoved() throws IOException {
         StateKey otherKey = StoreCity.createKey("other");
         TestExecution other = TestExecution.start(city, node, otherKey, 2 * MIB);

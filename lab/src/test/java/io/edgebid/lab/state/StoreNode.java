@@ -36,6 +36,7 @@ final class StoreNode {
     StateService store;
     double syncMillis = 2;
     int syncCount;
+    int writeCount;
     boolean writesFail;
 
     private final StoreCity city;
@@ -195,6 +196,7 @@ final class StoreNode {
             if (!alive || (writesFail && operation == MemoryDisk.Operation.WRITE)) {
                 throw new IOException(alive ? "No space left on device" : "the process is dead");
             }
+            writeCount += completed && operation == MemoryDisk.Operation.WRITE ? 1 : 0;
             syncCount += completed && operation == MemoryDisk.Operation.SYNC ? 1 : 0;
         }
     }

@@ -36,6 +36,10 @@ final class ChangeMeter {
         return isMeasured() && 2 * changedBytes > stateBytes;
     }
 
+    boolean isWhollyRewritten() {
+        return isMeasured() && changedBytes == stateBytes;
+    }
+
     /** A rewrite only bounds the rate from below, so the next save is expected to be one too. */
     long predictUnsavedBytes(long nowNanos) {
         if (!isMeasured() || isMostlyRewritten()) {

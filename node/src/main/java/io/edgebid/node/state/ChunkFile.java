@@ -29,7 +29,7 @@ final class ChunkFile {
     private final BitSet corruptSlots = new BitSet();
     private char[] referenceCounts = new char[0];
     private int usedCount;
-    /** No slot below this is free. */
+    /** Where the search for a free slot continues. */
     private int searchSlot;
 
     private int fileSlotCount;
@@ -61,12 +61,19 @@ final class ChunkFile {
         }
     }
 
-    /** Writes the batch to the lowest free slots, and returns them with one reference each. */
+    /**
+     * Writes the batch to the next free slots of a sweep over one and a half times those in use, and returns them with one
+     * reference each. The slack lets holes merge: reusing each at once ends in a disk request for each chunk.
+     */
     int[] writeChunks(ChunkBatch batch) throws StateException {
         checkRoom((long) batch.count * ChunkFormat.NOMINAL_CHUNK_BYTES);
         int[] slots = new int[batch.count];
+        int endSlot = Math.min(maxSlotCount, usedCount + slots.length + usedCount / 2);
         for (int position = 0; position < slots.length; position++) {
             searchSlot = usedSlots.nextClearBit(searchSlot);
+            if (searchSlot >= endSlot) {
+                searchSlot = usedSlots.nextClearBit(0);
+            }
             slots[position] = searchSlot;
             retainSlot(searchSlot);
         }
@@ -77,6 +84,8 @@ final class ChunkFile {
             }
         } catch (IOException e) {
             releaseSlots(slots);
+            // The file may have room although it cannot grow.
+            searchSlot = 0;
             throw new StateException(
                     StateResult.Reason.STORE_FULL,
                     "cannot write the file '%s' in %s: %s".formatted(NAME, disk, e.getMessage()));
@@ -145,7 +154,6 @@ final class ChunkFile {
             usedSlots.clear(slot);
             corruptSlots.clear(slot);
             usedCount--;
-            searchSlot = Math.min(searchSlot, slot);
         }
     }
 
@@ -158,6 +166,7 @@ final class ChunkFile {
 
     void truncateFreeEnd() {
         fileSlotCount = usedSlots.length();
+        searchSlot = Math.min(searchSlot, fileSlotCount);
         try {
             file.truncate(format.getOffset(fileSlotCount));
         } catch (IOException e) {

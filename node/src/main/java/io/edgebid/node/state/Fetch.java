@@ -80,7 +80,19 @@ final class Fetch {
         // An earlier request's reply may lack the expected state, and a later reading is of another process's clock.
         if (requestNanos >= startNanos && requestNanos <= nowNanos) {
             offers.put(node, new Offer(offer.hasNewest() ? offer.getNewest() : null, offer.getDownloading(), nowNanos));
+            if (offer.getCopyDeferred() && request.copyOptional()) {
+                finish(checkRoom(offer.getNewest()));
+            }
             review();
+        }
+    }
+
+    private StateResult checkRoom(StateReference deferred) {
+        try {
+            context.chunks().checkRoom(context.chunks().getFormat().toNominalBytes(deferred.getSizeBytes()));
+            return new StateResult.Failure(StateResult.Reason.DEFERRED, "the state changes wholly");
+        } catch (StateException e) {
+            return e.toFailure();
         }
     }
 
@@ -206,6 +218,7 @@ final class Fetch {
         StateRequest.Builder body = StateRequest.newBuilder()
                 .setSubscribed(subscribed)
                 .setUrgent(request.urgent())
+                .setCopyOptional(request.copyOptional())
                 .setPosition(task.describePosition());
         context.sendTransfer(
                 node,

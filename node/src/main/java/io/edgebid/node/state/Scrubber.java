@@ -22,16 +22,18 @@ final class Scrubber {
         this.onCorruption = onCorruption;
     }
 
-    /** Verifies one batch. */
-    void tick() {
+    /** Called once in each round. It verifies as much as one batch in each tick would. */
+    void verifyBatches() {
         if (pendingKeys.isEmpty() && context.loop().nanoTime() - passNanos >= PASS_INTERVAL) {
             passNanos = context.loop().nanoTime();
             pendingKeys.addAll(context.states().listKeys());
         }
-        StateKey key = pendingKeys.peekFirst();
-        if (key == null) {
-            return;
+        for (long nanos = 0; nanos < StateService.ROUND_INTERVAL && !pendingKeys.isEmpty(); nanos += Timing.TICK_INTERVAL) {
+            verifyBatch(pendingKeys.getFirst());
         }
+    }
+
+    private void verifyBatch(StateKey key) {
         Manifest manifest = context.states().findNewest(key);
         if (manifest == null || nextIndex >= manifest.slots.length) {
             pendingKeys.removeFirst();

@@ -56,6 +56,9 @@ public final class StateService implements StateStore {
     /** No fetch of the worker has it. */
     private static final long BACKUP_FETCH_ID = -1;
 
+    /** Periodic copies leave together, and so share their wake-ups, packets and syncs (journal/state-store.md). */
+    static final long ROUND_INTERVAL = Timing.fromMillis(1000);
+
     private final Settings settings;
     private final EventLoop loop;
     private final Executor nodeLoop;
@@ -70,6 +73,11 @@ public final class StateService implements StateStore {
     private BiConsumer<StateKey, StateStatus> listener = (_, _) -> {};
     private @Nullable StoreContext context;
     private @Nullable Scrubber scrubber;
+
+    /** The tasks that wait for a reply or a deadline, and so get every tick. The others get only the rounds. */
+    private final Set<TaskStates> busyTasks = new LinkedHashSet<>();
+
+    private boolean roundScheduled;
     private boolean tickScheduled;
     /** Used on the node's loop. */
     private long fetchCount;
@@ -230,13 +238,9 @@ public final class StateService implements StateStore {
                 }
             }
             case REQUEST -> {
-                opened.sendTransfer(
-                        sender,
-                        transfer.toBuilder().setOffer(task == null ? StateOffer.newBuilder() : task.describeOffer()));
-                if (task != null) {
-                    task.recordUse();
-                    task.getTargets().handleRequest(sender, transfer.getRequest());
-                }
+                StateOffer.Builder offer =
+                        task == null ? StateOffer.newBuilder() : task.handleRequest(sender, transfer.getRequest());
+                opened.sendTransfer(sender, transfer.toBuilder().setOffer(offer));
             }
             case OFFER -> {
                 if (task != null) {
@@ -261,7 +265,8 @@ public final class StateService implements StateStore {
                     batch,
                     baseBatch,
                     this::getScheduler,
-                    this::markChanged);
+                    this::markChanged,
+ this::requestTick);
         } catch (IOException e) {
             throw new UncheckedIOException(
                     "cannot open the state store in %s: %s. To start without its copies, delete the files '%s' and '%s'"
@@ -271,7 +276,7 @@ public final class StateService implements StateStore {
     }
 
     private TaskStates getTask(StateKey key) {
-        scheduleTick();
+        scheduleRound();
         TaskStates task = tasks.computeIfAbsent(
                 key, _ -> new TaskStates(key, Objects.requireNonNull(context, "start must be called first")));
         task.recordUse();
@@ -312,22 +317,38 @@ public final class StateService implements StateStore {
         }
     }
 
-    private void scheduleTick() {
+    private void scheduleRound() {
+        if (roundScheduled) {
+            return;
+        }
+        roundScheduled = true;
+        loop.schedule(ROUND_INTERVAL, () -> {
+            roundScheduled = false;
+            // A task without a state has reported that it is idle by now.
+            tasks.values().removeIf(task -> task.isEmpty() && reportedStatuses.remove(task.getKey()) != null);
+            tasks.values().forEach(TaskStates::startRound);
+            inSiteScheduler.tick();
+            crossSiteScheduler.tick();
+            Objects.requireNonNull(scrubber).verifyBatches();
+            if (!tasks.isEmpty()) {
+                scheduleRound();
+            }
+        });
+    }
+
+    private void requestTick(TaskStates task) {
+        busyTasks.add(task);
         if (tickScheduled) {
             return;
         }
         tickScheduled = true;
         loop.schedule(Timing.computeTickDelay(loop.nanoTime()), () -> {
             tickScheduled = false;
-            // A task without a state has reported that it is idle by now.
-            tasks.values().removeIf(task -> task.isEmpty() && reportedStatuses.remove(task.getKey()) != null);
-            tasks.values().forEach(TaskStates::tick);
+            List<TaskStates> due = List.copyOf(busyTasks);
+            busyTasks.clear();
+            due.forEach(TaskStates::tick);
             inSiteScheduler.tick();
             crossSiteScheduler.tick();
-            Objects.requireNonNull(scrubber).tick();
-            if (!tasks.isEmpty()) {
-                scheduleTick();
-            }
         });
     }
 

@@ -30,8 +30,14 @@ final class Target {
     private boolean winner;
 
     private boolean urgent;
+    private boolean copyOptional;
     private boolean available = true;
+
+    /** The start of the latest upload. */
     private long uploadNanos = Timing.NEVER;
+
+    /** A round has found a periodic upload due, which has not started yet. */
+    private boolean periodicDue;
     /** Since when the node has had a state that is not durable, without making any durable. */
     private long unsyncedNanos = Timing.NEVER;
 
@@ -94,15 +100,22 @@ final class Target {
         return error;
     }
 
+    /** Returns whether this winner gets no state before its cutover, since the next save would replace every chunk. */
+    boolean isCopyDeferred() {
+        return winner && copyOptional && task.getChanges().isWhollyRewritten();
+    }
+
     /** The first request's position saves the round trip of a query. */
     void subscribe(StateRequest request) {
         urgent = request.getUrgent();
+        copyOptional = request.getCopyOptional();
         if (!winner && upload == null) {
             position = request.getPosition();
             accepting = true;
             exchangeNanos = loop.nanoTime();
         }
         winner = true;
+        task.requestTick();
         review();
     }
 
@@ -137,16 +150,25 @@ final class Target {
         scheduler.remove(this);
     }
 
+    void startRound() {
+        // Rounds are not exactly periodic.
+        periodicDue = isBehind(task.findNewest())
+                && loop.nanoTime() - uploadNanos >= task.getUploadIntervalNanos() - StateService.ROUND_INTERVAL / 2;
+    }
+
     void tick() {
         boolean replyDue = !accepting || isSilent() || (upload != null && upload.hasFrameInFlight());
         // A query also announces a final state that waits for the link, so that no fetch gives up on it.
         boolean awaited = unsyncedNanos != Timing.NEVER || (isFinal(task.findNewest()) && isBehind(task.findNewest()));
-        long intervalNanos = awaited ? Timing.READINESS_TIMEOUT : IDLE_QUERY_INTERVAL;
+        long intervalNanos = awaited ? Timing.READINESS_TIMEOUT : IDLE_QUERY_INTERVAL - StateService.ROUND_INTERVAL / 2;
         if (loop.nanoTime() - exchangeNanos >= (replyDue ? REPLY_TIMEOUT : intervalNanos)) {
             sendQuery();
         }
         if (cutover != null || (upload == null && isBehind(task.findNewest()))) {
             review();
+        }
+        if (replyDue || upload != null || winner) {
+            task.requestTick();
         }
     }
 
@@ -209,6 +231,7 @@ final class Target {
             Manifest newest = Objects.requireNonNull(task.findNewest());
             upload = new Upload(newest, findBaseNumber(newest));
             uploadNanos = loop.nanoTime();
+            periodicDue = false;
             if (cutover != null) {
                 cutover.recordRound(upload.getTotalBytes());
             }
@@ -244,7 +267,10 @@ final class Target {
     private void enqueueIf(boolean due, long unsentBytes, @Nullable Manifest newest) {
         if (!due) {
             scheduler.remove(this);
-        } else if (winner && (urgent || isFinal(newest))) {
+            return;
+        }
+        task.requestTick();
+        if (winner && (urgent || isFinal(newest))) {
             scheduler.enqueue(this, UploadScheduler.Priority.FINAL, unsentBytes);
         } else if (winner || isFinal(newest)) {
             // A stop is reported only once another node has its state.
@@ -255,7 +281,10 @@ final class Target {
     }
 
     private boolean isUploadDue(@Nullable Manifest newest) {
-        return winner || isFinal(newest) || loop.nanoTime() - uploadNanos >= task.getUploadIntervalNanos();
+        if (winner) {
+            return urgent || isFinal(newest) || !isCopyDeferred();
+        }
+        return periodicDue || isFinal(newest) || uploadNanos == Timing.NEVER || task.getUploadIntervalNanos() == 0;
     }
 
     private static boolean isFinal(@Nullable Manifest manifest) {
@@ -283,6 +312,7 @@ final class Target {
 
     private void sendQuery() {
         exchangeNanos = loop.nanoTime();
+        task.requestTick();
         scheduler.sendQuery(this, upload != null ? upload.getUnsentBytes() : measureUnsentBytes(task.findNewest()));
     }
 

@@ -1,5 +1,6 @@
 package io.edgebid.node.state;
 
+import io.edgebid.core.proto.StateRequest;
 import io.edgebid.core.model.NodeId;
 import io.edgebid.core.model.StateReferences;
 import io.edgebid.core.model.Timing;
@@ -120,6 +121,7 @@ final class TaskStates {
             fetch = new Fetch(this, context, request);
         }
         fetch.start(request, onFetched);
+        requestTick();
     }
 
     /** Does nothing if a later fetch has replaced that one. */
@@ -138,14 +140,25 @@ final class TaskStates {
         context.states().removeState(key);
     }
 
+    /** Has {@link #tick} called once, within {@link Timing#TICK_INTERVAL}. */
+    void requestTick() {
+        context.onTickRequested().accept(this);
+    }
+
     void tick() {
         targets.tick();
+        if (fetch != null) {
+            fetch.review();
+            requestTick();
+        }
+    }
+
+    void startRound() {
+        targets.viewAll().forEach(Target::startRound);
+        tick();
         long nowNanos = context.loop().nanoTime();
         if (!downloads.isEmpty()) {
             downloads.discardObsolete(findNewestState(), nowNanos);
-        }
-        if (fetch != null) {
-            fetch.review();
         }
         setIdle(fetch == null
                 && copies.isIdle()
@@ -205,8 +218,13 @@ final class TaskStates {
         }
     }
 
-    StateOffer.Builder describeOffer() {
+    /** Returns the reply to a node that is about to run the task. */
+    StateOffer.Builder handleRequest(NodeId node, StateRequest request) {
+        recordUse();
+        targets.handleRequest(node, request);
+        Target target = targets.findTarget(node);
         StateOffer.Builder offer = StateOffer.newBuilder()
+                .setCopyDeferred(target != null && target.isCopyDeferred())
                 .setDownloading(context.loop().nanoTime() - incomingNanos < Timing.OUTAGE_TIMEOUT);
         StateReference newest = findNewestState();
         return newest == null ? offer : offer.setNewest(newest);
