@@ -14,6 +14,7 @@ A bid promised capacity, and said only when the model would be loaded. Two outag
 | Question | Chosen | Not chosen |
 |---|---|---|
 | Who knows a restore's cost? | The task, as `restore_ms`. The `openai` adapter measures its server's prefill rate over whole busy periods, so that concurrent prefills do not inflate it | The node: it times a chat's first restore when that is still empty. A cost for each model: chats differ by a factor of 100 |
+| How does a guest's origin learn it? | In the checkpoint, which already crosses every leader and failover | A field of the status, which the origin would have to keep beside its row |
 | A task that reports none | A chat counts 100 ms in the choice of a device, and nothing in a bid | Counting it in bids: a shed of 200 cheap chats would be refused for a guess |
 | Who orders the restores? | The worker, once the model is loaded and the state has arrived | The leader: each turn would cost a round trip, and a large transfer would hold up the prefills |
 | When does a turn leave the leader's queue? | When the task is ready, by its worker's report | By the estimate: errors would add up |
@@ -71,7 +72,6 @@ the stores do not send in the order of the awards, so one of the first can be la
 
 - A shed trusts the declared uplink. On a link that has much less, it is forced at 9 s. The stores measure the real rate, and could report it to their leader.
 
-- Only a task at its origin has its cost announced. A guest's host would have to send it in its statuses. Until then its recall, return or eviction counts as 100 ms.
 - A submission's context is in its opaque parameters, so its prefill takes no turn and is in no bid.
 - A bid is revised only when its load ends. A hold lasts one round trip, so a shorter queue would seldom arrive in time.
 - A shed's plan is fixed before its bids. A task that is refused as too slow is not replaced by another.

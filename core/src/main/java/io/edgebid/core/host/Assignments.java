@@ -1,14 +1,14 @@
 package io.edgebid.core.host;
 
-import io.edgebid.core.proto.MoveCause;
-import io.edgebid.core.proto.TaskKind;
 import io.edgebid.core.leader.LeaderContext;
 import io.edgebid.core.lease.SiteLeaseHolder;
 import io.edgebid.core.lease.WorkerLeases;
 import io.edgebid.core.model.FencingToken;
 import io.edgebid.core.model.Machine;
 import io.edgebid.core.proto.Assignment;
+import io.edgebid.core.proto.MoveCause;
 import io.edgebid.core.proto.Reservation;
+import io.edgebid.core.proto.TaskKind;
 import io.edgebid.core.proto.TaskSpec;
 
 /** What a worker is told about a reservation. */

@@ -218,14 +218,17 @@ public final class SiteFinder {
         return search.restriction() == Restriction.YIELD_TO_STABLE ? demand.withPreferredSpec(row.getSpec()) : demand;
     }
 
-    /** Only a task that runs here reports the cost of its restore to this site. */
+    /** A task without a placement is not prepared, so its restore takes no turn. */
     private int findRestoreMs(TaskRecord row) {
         Reservation local = context.isLocal(row.getPlacement().getSite())
                 ? context.getLedger()
                         .getReservations()
                         .findByHoldId(row.getPlacement().getHoldId())
                 : null;
-        return local == null ? 0 : capacity.getRestores().getRestoreMs(local);
+        if (local != null) {
+            return capacity.getRestores().getRestoreMs(local);
+        }
+        return row.hasPlacement() ? row.getCheckpoint().getRestoreMs() : 0;
     }
 
     private void handleResult(SiteSearch open, NegotiationResult result) {

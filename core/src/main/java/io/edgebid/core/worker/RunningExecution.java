@@ -277,8 +277,7 @@ final class RunningExecution {
         }
         ExecutionStatus status = createStatus(progress, revision)
                 .setPhase(killed || progress.hasEnded() ? ExecutionPhase.EXECUTION_PHASE_STARTED : progress.phase())
-                .setCheckpoint(
-                        withState ? checkpoints.createCheckpoint() : runningTime.createCheckpoint(ByteString.EMPTY))
+                .setCheckpoint(withState ? createRunningCheckpoint() : runningTime.createCheckpoint(ByteString.EMPTY))
                 .setCheckpointRequestId(withState ? answeredRequestId : 0)
                 .setEndpoint(progress.endpoint())
                 .setRestoreMs(execution.getRestoreMs())
@@ -288,6 +287,15 @@ final class RunningExecution {
         reportedElapsedMs = status.getCheckpoint().getElapsedMs();
         reportedHash = ExecutionDigests.computeHash(status);
         return status;
+    }
+
+    /** The cost of a restore travels with the state, so the origin of a guest has it too. */
+    private Checkpoint createRunningCheckpoint() {
+        Checkpoint checkpoint = checkpoints.createCheckpoint();
+        // The store's flag also says that no ledger would drop the field.
+        return execution.getRestoreMs() > 0 && assignment.getStateStore() && Checkpoints.hasState(checkpoint)
+                ? checkpoint.toBuilder().setRestoreMs(execution.getRestoreMs()).build()
+                : checkpoint;
     }
 
     /** Returns null until the execution has ended and its last state, if another may continue from it, is written. */

@@ -105,6 +105,23 @@ class TimedBidTest {
         assertThat(countTargets(Execution::site).values()).hasSize(2).allMatch(count -> count >= 9);
     }
 
+    @Test
+    void guestsThatMoveOnRestoreInTurnToo() throws IOException {
+        addChats("chat", 6, 2000);
+        addOffloads(6, 0);
+        for (int index = 0; index < 6; index++) {
+            workload.append("""
+                    {"at_ms": 20000, "op": "offload", "task": "chat-%d", "site": "a"}
+                    """.formatted(index));
+        }
+
+        simulateCity("b", "c");
+
+        assertThat(listMoves()).hasSize(6).allMatch(executions -> executions.size() == 3);
+        // Two restores that shared a machine would both end after 2 s.
+        assertThat(listMoveSeconds().get(2) - 20).isLessThan(1.3);
+    }
+
     private void addChats(String prefix, int count, int tokenCount) {
         for (int index = 0; index < count; index++) {
             workload.append("""

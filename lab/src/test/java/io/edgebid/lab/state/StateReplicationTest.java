@@ -1,11 +1,11 @@
 package io.edgebid.lab.state;
 
-import io.edgebid.core.model.Timing;
 import static io.edgebid.lab.state.StoreCity.CHUNK_BYTES;
 import static io.edgebid.lab.state.StoreCity.MIB;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import io.edgebid.core.model.Timing;
 import io.edgebid.core.proto.StateChunks;
 import io.edgebid.core.proto.StateKey;
 import io.edgebid.core.proto.StateReference;
@@ -63,7 +63,8 @@ class StateReplicationTest {
         assertThat(city.chunkBytesSent).isZero();
         city.advanceMillis(250);
 
-        assertThat(tasks).allMatch(each -> each.state.equals(replica.getStatus(each.key).newest()));
+        assertThat(tasks)
+                .allMatch(each -> each.state.equals(replica.getStatus(each.key).newest()));
     }
 
     @Test

@@ -28,7 +28,9 @@ final class Scrubber {
             passNanos = context.loop().nanoTime();
             pendingKeys.addAll(context.states().listKeys());
         }
-        for (long nanos = 0; nanos < StateService.ROUND_INTERVAL && !pendingKeys.isEmpty(); nanos += Timing.TICK_INTERVAL) {
+        for (long nanos = 0;
+                nanos < StateService.ROUND_INTERVAL && !pendingKeys.isEmpty();
+                nanos += Timing.TICK_INTERVAL) {
             verifyBatch(pendingKeys.getFirst());
         }
     }

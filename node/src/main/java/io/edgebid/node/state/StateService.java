@@ -266,7 +266,7 @@ public final class StateService implements StateStore {
                     baseBatch,
                     this::getScheduler,
                     this::markChanged,
- this::requestTick);
+                    this::requestTick);
         } catch (IOException e) {
             throw new UncheckedIOException(
                     "cannot open the state store in %s: %s. To start without its copies, delete the files '%s' and '%s'"

@@ -24,7 +24,8 @@ record StoreContext(
         ChunkBatch batch,
         ChunkBatch baseBatch,
         Function<NodeId, UploadScheduler> schedulerByNode,
-        Consumer<StateKey> onStatusChanged, Consumer<TaskStates> onTickRequested) {
+        Consumer<StateKey> onStatusChanged,
+        Consumer<TaskStates> onTickRequested) {
     void sendTransfer(NodeId receiver, StateTransfer.Builder transfer) {
         network.send(receiver, Frame.newBuilder().setStateTransfer(transfer).build());
     }

@@ -1,6 +1,5 @@
 package io.edgebid.node.state;
 
-import io.edgebid.core.proto.StateRequest;
 import io.edgebid.core.model.NodeId;
 import io.edgebid.core.model.StateReferences;
 import io.edgebid.core.model.Timing;
@@ -11,6 +10,7 @@ import io.edgebid.core.proto.StatePosition;
 import io.edgebid.core.proto.StateQuery;
 import io.edgebid.core.proto.StateReference;
 import io.edgebid.core.proto.StateRefusal;
+import io.edgebid.core.proto.StateRequest;
 import io.edgebid.core.proto.StateTransfer;
 import io.edgebid.core.state.FetchRequest;
 import io.edgebid.core.state.StateResult;
