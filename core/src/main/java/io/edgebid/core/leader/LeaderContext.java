@@ -14,7 +14,6 @@ import io.edgebid.core.proto.PlacementStatus;
 import io.edgebid.core.proto.Reservation;
 import io.edgebid.core.proto.ReservationState;
 import io.edgebid.core.proto.SiteMessage;
-import io.edgebid.core.proto.SiteMessageOrBuilder;
 import io.edgebid.core.proto.TaskSpec;
 import java.util.ArrayDeque;
 import java.util.HashMap;
@@ -45,7 +44,9 @@ public final class LeaderContext {
     private final TimerQueue timers = new TimerQueue();
     private final Queue<SiteMessage> localMessages = new ArrayDeque<>();
     private final SiteMessages sendableMessages = new SiteMessages();
-    private final Map<String, Integer> withheldStatusCountsBySite = new HashMap<>();
+    /** For each site, the last output that has a status for it and has not committed. */
+    private final Map<String, Output> statusOutputsBySite = new HashMap<>();
+
     private Output output = new Output();
     private MoveDurationListener moveDurationListener = MoveDurationListener.NONE;
     private long nowNanos;
@@ -199,7 +200,9 @@ public final class LeaderContext {
             localMessages.add(message.build());
         } else {
             output.getSiteMessages().add(site, message.build());
-            countWithheldStatus(site, message, 1);
+            if (message.hasStatus() || message.hasLeaseRequest()) {
+                statusOutputsBySite.put(site, output);
+            }
         }
     }
 
@@ -208,8 +211,12 @@ public final class LeaderContext {
      * since the origin takes the last that it receives for the newest.
      */
     public void sendCommittedStatus(String origin, SiteMessage.Builder message) {
-        if (isLocal(origin) || withheldStatusCountsBySite.containsKey(origin)) {
+        Output earlier = statusOutputsBySite.get(origin);
+        if (isLocal(origin)) {
             send(origin, message);
+        } else if (earlier != null) {
+            // In the current output, it would hold up the next status in turn, for as long as a burst lasts.
+            earlier.getSiteMessages().add(origin, message.build());
         } else {
             sendImmediately(origin, message);
         }
@@ -219,17 +226,11 @@ public final class LeaderContext {
     public void releaseSiteMessages(Output committed) {
         committedPosition = committed.getEndPosition();
         committed.getSiteMessages().drain((site, messages) -> {
+            statusOutputsBySite.remove(site, committed);
             for (SiteMessage message : messages) {
                 sendableMessages.add(site, message);
-                countWithheldStatus(site, message, -1);
             }
         });
-    }
-
-    private void countWithheldStatus(String site, SiteMessageOrBuilder message, int change) {
-        if (message.hasStatus() || message.hasLeaseRequest()) {
-            withheldStatusCountsBySite.merge(site, change, (count, _) -> count + change == 0 ? null : count + change);
-        }
     }
 
     /** Tells an origin that its attempt has no reservation here. A deposed leader could be wrong about that. */

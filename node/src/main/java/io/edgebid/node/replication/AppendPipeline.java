@@ -1,5 +1,6 @@
 package io.edgebid.node.replication;
 
+import io.edgebid.node.platform.EventLoop;
 import io.edgebid.node.proto.RaftPacket;
 import io.microraft.RaftEndpoint;
 import io.microraft.impl.RaftNodeImpl;
@@ -28,14 +29,43 @@ final class AppendPipeline {
         long lastIndex;
         long querySequence;
         long sentNanos;
+        /** Of the latest request that asks for no response. */
+        long heartbeatNanos;
+        /** It reached the end of the log. */
+        boolean complete;
     }
 
     private final RaftNodeImpl node;
+    private final FollowerSelector selector;
+    private final EventLoop loop;
     private final Map<RaftEndpoint, SentRequest> requestsByFollower = new HashMap<>();
     private boolean continuing;
 
-    AppendPipeline(RaftNodeImpl node) {
+    AppendPipeline(RaftNodeImpl node, FollowerSelector selector, EventLoop loop) {
         this.node = node;
+        this.selector = selector;
+        this.loop = loop;
+    }
+
+    /** Returns whether a request that MicroRaft has built can wait for the next heartbeat. If so, it counts as never sent. */
+    boolean tryDeferRequest(Endpoint recipient) {
+        FollowerState follower = findFollower(recipient);
+        if (follower == null || !isDeferred(recipient, follower)) {
+            return false;
+        }
+        follower.resetRequestBackoff();
+        return true;
+    }
+
+    /** A follower that lacks more than its leader's recent entries catches up at full speed. */
+    private boolean isDeferred(Endpoint endpoint, FollowerState follower) {
+        SentRequest latest = selector.isDeferred(endpoint) ? findRequest(endpoint) : null;
+        return latest != null
+                && latest.complete
+                && follower.matchIndex() > 0
+                && loop.nanoTime() - Math.max(latest.sentNanos, latest.heartbeatNanos)
+                        < RaftScheduler.HEARTBEAT_PERIOD_NANOS
+                && node.state().log().lastLogOrSnapshotIndex() - latest.lastIndex < MAX_UNACKNOWLEDGED_COUNT / 2;
     }
 
     /** Called for each packet that the member sends. */
@@ -55,6 +85,10 @@ final class AppendPipeline {
             request.lastIndex = packet.getLogIndex() + packet.getEntriesCount();
             request.querySequence = packet.getQuerySequence();
             request.sentNanos = nowNanos;
+            request.complete = request.lastIndex == node.state().log().lastLogOrSnapshotIndex();
+        } else if (packet.getType() == RaftPacket.Type.APPEND_REQUEST
+                && findRequest(recipient) instanceof SentRequest request) {
+            request.heartbeatNanos = nowNanos;
         }
     }
 
@@ -68,8 +102,8 @@ final class AppendPipeline {
         LeaderState leader = node.state().leaderState();
         if (leader != null) {
             for (RaftEndpoint endpoint : node.state().remoteMembers()) {
-                if (endpoint instanceof Endpoint) {
-                    sendUnsentRequest(leader, endpoint);
+                if (endpoint instanceof Endpoint follower && !isDeferred(follower, leader.getFollowerState(follower))) {
+                    sendUnsentRequest(leader, follower);
                 }
             }
         }
@@ -78,23 +112,24 @@ final class AppendPipeline {
     private void sendUnsentRequest(LeaderState leader, RaftEndpoint endpoint) {
         FollowerState follower = leader.getFollowerState(endpoint);
         long lastIndex = node.state().log().lastLogOrSnapshotIndex();
+        SentRequest latest = findRequest(endpoint);
+        boolean hasNewCheck = latest != null
+                && leader.queryState().liveQueriesCount() > 0
+                && latest.querySequence
+                        < leader.querySequenceNumber(node.state().isVotingMember(endpoint));
         if (!follower.isRequestBackoffSet()) {
             // After a response that acknowledges no new entry, MicroRaft would leave later ones to the next heartbeat.
-            if (follower.nextIndex() <= lastIndex) {
+            if (follower.nextIndex() <= lastIndex || hasNewCheck) {
                 node.sendAppendEntriesRequest(endpoint);
             }
             return;
         }
-        SentRequest latest = findRequest(endpoint);
         // Without a match index, the leader is still searching for the end of the follower's log.
         if (latest == null
                 || follower.matchIndex() == 0
                 || lastIndex - follower.matchIndex() > MAX_UNACKNOWLEDGED_COUNT) {
             return;
         }
-        boolean hasNewCheck = leader.queryState().liveQueriesCount() > 0
-                && latest.querySequence
-                        < leader.querySequenceNumber(node.state().isVotingMember(endpoint));
         if (latest.lastIndex < lastIndex || hasNewCheck) {
             continuing = true;
             sendEntries(endpoint, follower, latest.lastIndex + 1);

@@ -56,6 +56,7 @@ final class RaftMember {
     private final RaftTransport transport;
     private final RaftNodeImpl node;
     private final LogWriter writer;
+    private final FollowerSelector selector;
     private final AppendPipeline pipeline;
     private final FastHeartbeats heartbeats;
     private final FailureDetector failureDetector;
@@ -74,7 +75,7 @@ final class RaftMember {
         this.local = local;
         this.group = group;
         this.scheduler = new RaftScheduler(
-                local.getLoop(), local.getRandom(), () -> getWriter().flushLeaderLog());
+                local.getLoop(), local.getRandom(), () -> getWriter().flushLeaderLog(), () -> leadershipTerm != 0);
         this.stateMachine = new ReplicaStateMachine(local, this);
         this.transport = new RaftTransport(local, this);
         this.node = (RaftNodeImpl) builder.setGroupId(group)
@@ -94,7 +95,8 @@ final class RaftMember {
                 .setRaftNodeReportListener(this::handleReport)
                 .build();
         this.writer = new LogWriter(local, this, node);
-        this.pipeline = new AppendPipeline(node);
+        this.selector = new FollowerSelector(local, this);
+        this.pipeline = new AppendPipeline(node, selector, local.getLoop());
         this.heartbeats = new FastHeartbeats(local, this);
         this.failureDetector = new FailureDetector(local.getLoop(), scheduler, node);
     }
@@ -175,30 +177,36 @@ final class RaftMember {
 
     void appendEntry(ByteString entry, Runnable onCommitted) {
         Operation operation = new Operation.Data(entry, local.getLoop().nanoTime());
-        submitAsLeader(() -> node.replicate(operation), onCommitted);
+        submitAsLeader(() -> node.replicate(operation), /* append= */ true, onCommitted);
     }
 
     void confirmLeadership(Runnable onConfirmed) {
         submitAsLeader(
                 () -> node.query(NoOp.INSTANCE, QueryPolicy.LINEARIZABLE, Optional.empty(), Optional.empty()),
+                /* append= */ false,
                 onConfirmed);
     }
 
     /** {@code change} must start from {@link #getMembership}. It fails while an earlier one has not committed. */
     void changeMembership(MembershipChange change, Runnable onCommitted) {
-        submitAsLeader(() -> node.replicate(MembershipCodec.decodeChange(change, getSize())), onCommitted);
+        submitAsLeader(
+                () -> node.replicate(MembershipCodec.decodeChange(change, getSize())),
+                /* append= */ false,
+                onCommitted);
     }
 
     /** Runs {@code request} within the current leadership. A failure ends it, so no later request is appended. */
-    private void submitAsLeader(Supplier<CompletableFuture<?>> request, Runnable onSuccess) {
+    private void submitAsLeader(Supplier<CompletableFuture<?>> request, boolean append, Runnable onSuccess) {
         int term = leadershipTerm;
         scheduler.submit(() -> {
             if (term == 0 || term != leadershipTerm) {
                 return;
             }
+            FollowerSelector.Request timed = selector.startRequest(append);
             observeFuture(request.get(), succeeded -> {
                 if (term == leadershipTerm) {
                     if (succeeded) {
+                        selector.completeRequest(timed);
                         onSuccess.run();
                     } else {
                         stepDown();
@@ -228,6 +236,7 @@ final class RaftMember {
     private void endLeadership() {
         if (leadershipTerm != 0) {
             leadershipTerm = 0;
+            selector.reset();
             local.getLoop().runGuarded(local.getReplica()::onLeadershipLost);
         }
     }

@@ -15,6 +15,7 @@ import java.time.Instant;
 import java.time.InstantSource;
 import java.util.Random;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -36,6 +37,7 @@ final class RaftScheduler implements RaftNodeExecutor, InstantSource {
     private final EventLoop loop;
     private final RandomGenerator random;
     private final Runnable flushTask;
+    private final BooleanSupplier isLeader;
     private final SchedulingDelay schedulingDelay = new SchedulingDelay();
     private long lastReadNanos;
     /** MicroRaft treats time 0 as a leader heartbeat, and would refuse to vote until it timed out. */
@@ -51,7 +53,8 @@ final class RaftScheduler implements RaftNodeExecutor, InstantSource {
     private boolean closed;
 
     /** {@code flushTask} runs in place of each {@link FlushTask}. */
-    RaftScheduler(EventLoop loop, RandomGenerator random, Runnable flushTask) {
+    RaftScheduler(EventLoop loop, RandomGenerator random, Runnable flushTask, BooleanSupplier isLeader) {
+        this.isLeader = isLeader;
         this.flushTask = flushTask;
         this.loop = loop;
         this.random = random;
@@ -101,7 +104,9 @@ final class RaftScheduler implements RaftNodeExecutor, InstantSource {
         }
         if (task instanceof HeartbeatTask) {
             // Each node's ticks have their own phase, so followers seldom detect a failure together.
-            scheduleNanos(Timing.computeTickDelay(loop.nanoTime()), task);
+            // A leader's follows the requests of its tick, which then replace most heartbeats.
+            long phaseNanos = isLeader.getAsBoolean() ? Timing.TIMER_RESOLUTION : 0;
+            scheduleNanos(Timing.computeTickDelay(loop.nanoTime() - phaseNanos), task);
             return;
         }
         if (task instanceof PreVoteTimeoutTask) {

@@ -68,7 +68,9 @@ final class RaftTransport implements Transport {
             // With no sequence number it has only the commit index, which the next append or heartbeat also has.
             case AppendEntriesRequest request ->
                 request.getFlowControlSequenceNumber() == 0
-                        && (!member.getScheduler().isHeartbeatRunning() || hasRecentAppend(recipient));
+                        ? !member.getScheduler().isHeartbeatRunning() || hasRecentAppend(recipient)
+                        : !member.getScheduler().isHeartbeatRunning()
+                                && member.getPipeline().tryDeferRequest(recipient);
             case InstallSnapshotRequest request -> !request.isSenderLeader();
             default -> false;
         };
