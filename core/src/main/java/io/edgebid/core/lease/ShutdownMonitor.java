@@ -104,10 +104,13 @@ public final class ShutdownMonitor {
         return isAnyLeaving() && !isQuorumStaying(node -> !progress.isStalled(node));
     }
 
-    /** Returns whether the voters that stay have yet to show that they can commit without those that shut down. */
+    /** Returns whether the nodes that stay could commit without those that shut down, and have yet to become voters or to show it. */
     public boolean isRemainingQuorumUnconfirmed() {
         return isAnyLeaving()
-                && !isShutdownEndingQuorum()
+                && sessionsByNode.keySet().stream()
+                                .filter(node -> isStaying(node) && !progress.isStalled(node))
+                                .count()
+                        >= quorum.getCommitQuorum()
                 && !isQuorumStaying(node -> progress.hasStoredEntriesUntil(node, releaseNanos));
     }
 

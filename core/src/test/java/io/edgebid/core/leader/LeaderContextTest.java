@@ -38,6 +38,22 @@ class LeaderContextTest {
         assertThat(takeSendableEpochs()).containsExactly(1L, 2L, 4L);
     }
 
+    @Test
+    void committedStatusWaitsForNoLaterCommitThanTheEarlierStatus() {
+        context.send("origin", createStatus(1));
+        Output first = requireNonNull(context.takeOutput());
+        context.sendCommittedStatus("origin", createStatus(2));
+        context.send("origin", createStatus(3));
+        Output second = requireNonNull(context.takeOutput());
+
+        context.releaseSiteMessages(first);
+        context.sendCommittedStatus("origin", createStatus(4));
+        assertThat(takeSendableEpochs()).containsExactly(1L, 2L);
+
+        context.releaseSiteMessages(second);
+        assertThat(takeSendableEpochs()).containsExactly(3L, 4L);
+    }
+
     private List<Long> takeSendableEpochs() {
         List<Long> epochs = new ArrayList<>();
         context.getSendableMessages()

@@ -13,6 +13,7 @@ import io.edgebid.lab.scenario.WorkloadEvent.DiskState;
 import io.edgebid.lab.simulation.CityFixture;
 import io.edgebid.lab.simulation.CityFixture.FrameCapture;
 import io.edgebid.lab.simulation.SimulatedNode;
+import io.edgebid.node.replication.GroupSize;
 import java.util.Comparator;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -166,6 +167,53 @@ class QuorumShutdownTest extends AbstractCheckpointTest {
         others.get(2).shutDown();
 
         assertTaskContinuesAfterRestart();
+    }
+
+    /** The voters that are dead, and those that get SIGTERM, are the first or the last ones. The leader is the first. */
+    @ParameterizedTest
+    @CsvSource({
+        "10, 0, 3, true, 0", "10, 0, 3, false, 0", "10, 0, 3, true, 250", "7, 0, 3, false, 100", "10, 0, 5, true, 0",
+        "10, 2, 1, false, 0", "10, 1, 2, false, 0", "4, 0, 2, true, 0", "4, 0, 2, false, 0"
+    })
+    void standbysReplaceVotersBeforeTheirExitEndsTheQuorum(
+            int nodeCount, int deadCount, int leavingCount, boolean withLeader, int gapMillis) {
+        startTaskOnVoter(nodeCount, withLeader ? GroupSize.forNodeCount(nodeCount).getVoterCount() - 1 : 0);
+        List<SimulatedNode> lost = (withLeader ? voters : voters.reversed()).subList(0, deadCount + leavingCount);
+
+        lost.subList(0, deadCount).forEach(SimulatedNode::cutPower);
+        city.advanceMillis(deadCount > 0 ? 1000 : 0);
+        for (SimulatedNode node : lost.subList(deadCount, lost.size())) {
+            node.shutDown();
+            city.advanceMillis(gapMillis);
+        }
+        city.runUntil(() -> lost.stream().noneMatch(SimulatedNode::isAlive), 2000);
+        city.advanceMillis(8000);
+
+        assertThat(city.listExecutions(TASK)).hasSize(1);
+        assertThat(city.listRunningSites(TASK)).containsExactly(ORIGIN);
+        assertPlaced(city.submitTask(ORIGIN, createTask("later")), ORIGIN);
+    }
+
+    @Test
+    void siteWithoutTasksKeepsItsQuorumWhenThreeVotersShutDown() {
+        startCity(CityFixture.builder().addSite(ORIGIN, 8, 4));
+
+        listVoters(ORIGIN).subList(3, 6).forEach(SimulatedNode::shutDown);
+        city.advanceMillis(8000);
+
+        assertPlaced(city.submitTask(ORIGIN, createTask(TASK)), ORIGIN);
+    }
+
+    @Test
+    void shutdownThatLeavesAQuorumReplacesNoVoter() {
+        startTaskOnVoter(10, 0);
+
+        voters.subList(1, 3).forEach(SimulatedNode::shutDown);
+        city.advanceMillis(3000);
+
+        assertThat(city.listNodes(ORIGIN))
+                .filteredOn(node -> node.isAlive() && node.getStatus().voter())
+                .hasSize(4);
     }
 
     @Test

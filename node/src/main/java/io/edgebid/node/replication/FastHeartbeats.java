@@ -21,6 +21,7 @@ final class FastHeartbeats {
     private long loadNanos;
     private long startNanos;
     private long advertisedTimeoutNanos;
+    private long advertisementNanos;
     private boolean running;
 
     FastHeartbeats(LocalNode local, RaftMember member) {
@@ -53,7 +54,18 @@ final class FastHeartbeats {
         if (timeoutNanos != 0 || advertisedTimeoutNanos != 0) {
             ReplicationMessage.Builder message = ReplicationMessage.newBuilder()
                     .setFastHeartbeat(FastHeartbeat.newBuilder().setTimeoutNanos(timeoutNanos));
-            member.listOtherVoters().forEach(voter -> local.sendMessage(voter, message));
+            // An append also shows that this leader runs, but has no timeout.
+            boolean timeoutDue = timeoutNanos == 0
+                    || timeoutNanos > advertisedTimeoutNanos
+                    || nowNanos - advertisementNanos >= RaftScheduler.HEARTBEAT_PERIOD_NANOS;
+            if (timeoutDue) {
+                advertisementNanos = nowNanos;
+            }
+            for (Endpoint voter : member.listOtherVoters()) {
+                if (timeoutDue || !member.getPipeline().hasSentSince(voter, nowNanos - PERIOD_NANOS / 2)) {
+                    local.sendMessage(voter, message);
+                }
+            }
         }
         advertisedTimeoutNanos = timeoutNanos;
         if (running) {

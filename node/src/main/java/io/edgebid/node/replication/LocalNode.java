@@ -50,6 +50,7 @@ final class LocalNode {
     private List<Integer> voters;
     private List<Integer> otherNodes;
     private long withdrawnUntilNanos = Long.MIN_VALUE;
+    private boolean leaving;
 
     LocalNode(
             NodeId id,
@@ -188,6 +189,14 @@ final class LocalNode {
                 || getLogSource() == LogSource.LOG_SOURCE_RESTORED
                 || store.getLatestMemberships().getFirst().getVotersList().stream()
                         .anyMatch(voter -> voter.getNode() == id.index());
+    }
+
+    void markLeaving() {
+        leaving = true;
+    }
+
+    boolean isLeaving() {
+        return leaving;
     }
 
     boolean isWithdrawn() {
@@ -348,7 +357,8 @@ final class LocalNode {
         message.setSenderIncarnation(endpoint.incarnation())
                 .setRecipientIncarnation(recipient.incarnation())
                 .setMaxLedgerFormat(replica.getFormatVersion())
-                .setDiskSlow(store.isLatestSyncStalled());
+                .setDiskSlow(store.isLatestSyncStalled())
+                .setLeaving(leaving);
         Frame frame = Frame.newBuilder()
                 .setReplication(message.build().toByteString())
                 .build();

@@ -73,6 +73,9 @@ public interface ReplicatedLog extends Quorum {
      */
     void forceRecovery(RecoveryLoss acceptedLoss, Consumer<RecoveryResult> onResult);
 
+    /** Has standbys replace this node and the others that shut down, if their exit would end the quorum. */
+    void announceShutdown();
+
     /** Hands over leadership if this node has it, closes the log, then runs {@code onStopped}. */
     void stop(Runnable onStopped);
 

@@ -186,6 +186,9 @@ public final class SiteLog implements ReplicatedLog {
         Endpoint sender = new Endpoint(node, message.getSenderIncarnation());
         peers.recordFormat(sender, message.getMaxLedgerFormat());
         peers.setDiskSlow(node, message.getDiskSlow());
+        if (message.getLeaving()) {
+            peers.markLeaving(sender);
+        }
         boolean addressed =
                 message.getRecipientIncarnation() == local.getEndpoint().incarnation();
         if (message.hasStatus()) {
@@ -393,6 +396,11 @@ public final class SiteLog implements ReplicatedLog {
                 member.transferLeadership(() -> platformLoop.execute(finishTransfer));
             }
         });
+    }
+
+    @Override
+    public void announceShutdown() {
+        local.markLeaving();
     }
 
     @Override

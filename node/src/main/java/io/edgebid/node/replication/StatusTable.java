@@ -22,6 +22,8 @@ final class StatusTable {
 
     private final Set<Integer> slowNodes = new HashSet<>();
 
+    private final Map<Integer, Endpoint> leavingEndpointsByNode = new TreeMap<>();
+
     private record AdvertisedFormat(long incarnation, int version) {}
 
     record ReceivedStatus(Endpoint endpoint, PeerStatus status, long receivedNanos) {}
@@ -49,6 +51,14 @@ final class StatusTable {
         } else {
             slowNodes.remove(node);
         }
+    }
+
+    void markLeaving(Endpoint sender) {
+        leavingEndpointsByNode.put(sender.node(), sender);
+    }
+
+    boolean isLeaving(Endpoint endpoint) {
+        return endpoint.equals(leavingEndpointsByNode.get(endpoint.node()));
     }
 
     boolean isDiskSlow(int node) {

@@ -36,6 +36,8 @@ final class VoterReplacement {
     private List<Member> announcedVoters = List.of();
     private int announcementIndex;
     private boolean changePending;
+    /** The latest tick at which no resize was due. */
+    private long sizeMatchedNanos;
 
     VoterReplacement(LocalNode local, RaftMember leader, StatusTable peers) {
         this.local = local;
@@ -43,6 +45,7 @@ final class VoterReplacement {
         this.peers = peers;
         this.term = leader.getLeadershipTerm();
         this.size = leader.getSize();
+        this.sizeMatchedNanos = local.getLoop().nanoTime();
     }
 
     boolean isCurrent() {
@@ -59,10 +62,11 @@ final class VoterReplacement {
             nodes.forEach(node -> local.sendStatus(node, PeerStatus.Request.PROBE));
             return;
         }
+        sizeMatchedNanos = local.getLoop().nanoTime();
         nodes.removeAll(
                 leader.listResponsiveVoters().stream().map(Endpoint::node).toList());
         List<Member> voters = local.getCommitPoint().getMembership().getVotersList();
-        if (needsVoter()) {
+        if (needsVoter() || countLackingVoters() > 0) {
             nodes.forEach(node -> local.sendStatus(node, PeerStatus.Request.PROBE));
         } else if (!voters.equals(announcedVoters)) {
             announcedVoters = voters;
@@ -166,10 +170,17 @@ final class VoterReplacement {
             return Optional.empty();
         }
         Site site = local.getSite();
-        GroupSize newSize = local.getTargetSize();
         List<Integer> voters = new ArrayList<>(RecoveryQuorum.listNodes(membership.getVotersList()));
         voters.retainAll(site.listNodes());
         List<Integer> standbys = listStandbys().stream().map(Endpoint::node).toList();
+        GroupSize newSize = local.getTargetSize();
+        // A machine that stays down keeps a group of three from six voters, but not from five.
+        if (size == GroupSize.THREE
+                && voters.size() + standbys.size() == GroupSize.FIVE.getVoterCount()
+                && newSize == GroupSize.SIX
+                && local.getLoop().nanoTime() - sizeMatchedNanos > VOTER_TIMEOUT_NANOS) {
+            newSize = GroupSize.FIVE;
+        }
         List<Integer> nodes = site.chooseVoters(voters, standbys, newSize.getVoterCount());
         int maxNodeCount = newSize == GroupSize.THREE ? GroupSize.FIVE.getVoterCount() - 1 : newSize.getVoterCount();
         // A standby of an earlier release would reject every status of the new group.
@@ -205,7 +216,30 @@ final class VoterReplacement {
     private Optional<Endpoint> findFailedVoter() {
         return leader.listOtherVoters().stream()
                 .filter(voter -> hasFailed(voter, VOTER_TIMEOUT_NANOS))
-                .findFirst();
+                .findFirst()
+                .or(this::findLeavingVoter);
+    }
+
+    /** Returns a voter to replace before a shutdown ends the quorum. A silent one goes first, since the change needs that quorum. */
+    private Optional<Endpoint> findLeavingVoter() {
+        long lackingCount = countLackingVoters();
+        if (lackingCount <= 0 || listStandbys().size() + leader.getMembership().getLearnersCount() < lackingCount) {
+            return Optional.empty();
+        }
+        return leader.listOtherVoters().stream()
+                .filter(voter -> !isStaying(voter))
+                .min(Comparator.comparing(leader::isResponsive));
+    }
+
+    /** Returns how many voters a quorum will lack once those that shut down have exited. */
+    private long countLackingVoters() {
+        long stayingCount =
+                leader.listOtherVoters().stream().filter(this::isStaying).count() + (local.isLeaving() ? 0 : 1);
+        return leader.getQuorum() - stayingCount;
+    }
+
+    private boolean isStaying(Endpoint follower) {
+        return leader.isResponsive(follower) && !peers.isLeaving(follower);
     }
 
     /** A member whose node has a new incarnation has failed without waiting for {@code timeoutNanos}. */
@@ -219,7 +253,7 @@ final class VoterReplacement {
     private List<Endpoint> listStandbys() {
         int minFormat = local.getReplica().getStateFormatVersion();
         return streamNonMembers()
-                .filter(standby -> peers.getFormatVersion(standby) >= minFormat)
+                .filter(standby -> peers.getFormatVersion(standby) >= minFormat && !peers.isLeaving(standby))
                 .toList();
     }
 

@@ -76,6 +76,7 @@ final class NodeLifecycle {
     /** Runs {@code onIdle} once only the log remains to be closed. */
     void shutDown(long evacuationNanos, Runnable onIdle) {
         stopping = true;
+        log.announceShutdown();
         log.transferLeadership(() -> {
             workerStoppingNanos = loop.nanoTime();
             workerBusyNanos = loop.nanoTime();

@@ -267,6 +267,24 @@ class SixVotersTest {
     }
 
     @Test
+    void siteOfSixWithADeadMachineGrowsToFiveAndLaterToSix() {
+        startSite(6, 0, GroupSize.THREE);
+        upgradeNodes(6);
+        site.nodes.get(5).crash();
+
+        site.minStateFormatVersion = Formats.RELEASE_0_6;
+        site.runFor(4000);
+        assertThat(getVoters()).hasSize(3);
+        site.runFor(2000);
+        assertThat(getVoters()).containsExactly(0, 1, 2, 3, 4);
+        assertThat(site.awaitLeader().log.getFailureTolerance()).isEqualTo(2);
+
+        site.restartNode(5);
+        site.runUntil(1000, site::hasAllVoters);
+        assertNothingLost(ENTRY_COUNT);
+    }
+
+    @Test
     void resizeUnderLoadPausesCommitsOnlyBriefly() {
         startSite(10, 3, GroupSize.THREE);
         upgradeNodes(10);
