@@ -16,6 +16,7 @@ public final class ApiLimits {
 
     public static final int MAX_LATENCY_LIMIT_MS = 3_600_000;
     public static final int MAX_DURATION_S = 1_000_000_000;
+    public static final int MAX_DISCONNECT_TIMEOUT_S = 300;
     public static final int MAX_PREPARATION_S = 600;
     public static final int MAX_PRIORITY = 9;
     public static final int MAX_ETAG_COUNT = 16;

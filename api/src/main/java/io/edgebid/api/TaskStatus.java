@@ -59,7 +59,8 @@ public record TaskStatus(
         OnOriginUnreachable onOriginUnreachable,
 
         @Nullable Integer deviceMemoryMib,
-        @Nullable DeviceTypes deviceTypes) {
+        @Nullable DeviceTypes deviceTypes,
+        @Nullable Double disconnectTimeoutS) {
     /**
      * A move to {@code site} and {@code machine}.
      *

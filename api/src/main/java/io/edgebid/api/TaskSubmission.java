@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param parameters opaque text that only the task's process reads
  * @param onOriginUnreachable null for the origin's default
  * @param deviceTypes if it has costs, they replace {@code acceleratorSlots}
+ * @param disconnectTimeoutS the longest cut between its origin and its host that does not stop it; null for the origin's
  */
 public record TaskSubmission(
         String id,
@@ -36,7 +37,8 @@ public record TaskSubmission(
         @Nullable String parameters,
         @Nullable OnOriginUnreachable onOriginUnreachable,
         @Nullable Integer deviceMemoryMib,
-        @Nullable DeviceTypes deviceTypes) {
+        @Nullable DeviceTypes deviceTypes,
+        @Nullable Double disconnectTimeoutS) {
     public static final int DEFAULT_PRIORITY = 5;
     private static final int MAX_DISTRICT_COUNT = 32;
 
@@ -52,6 +54,9 @@ public record TaskSubmission(
         ApiLimits.checkPositive("latency_limit_ms", latencyLimitMs, ApiLimits.MAX_LATENCY_LIMIT_MS);
         if (durationS != null) {
             ApiLimits.checkPositive("duration_s", durationS, ApiLimits.MAX_DURATION_S);
+        }
+        if (disconnectTimeoutS != null) {
+            ApiLimits.checkPositive("disconnect_timeout_s", disconnectTimeoutS, ApiLimits.MAX_DISCONNECT_TIMEOUT_S);
         }
         if (priority != null) {
             ApiLimits.checkRange("priority", priority, 0, ApiLimits.MAX_PRIORITY);
@@ -118,6 +123,7 @@ public record TaskSubmission(
                 host,
                 parameters,
                 onOriginUnreachable,
+                null,
                 null,
                 null);
     }

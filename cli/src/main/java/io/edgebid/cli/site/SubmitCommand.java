@@ -97,6 +97,12 @@ public final class SubmitCommand extends IdempotentCommand {
     private @Nullable OnOriginUnreachable onOriginUnreachable;
 
     @Option(
+            names = "--disconnect-timeout-s",
+            paramLabel = "SECONDS",
+            description = "The longest cut between this site and its host that does not stop it. Default: the site's.")
+    private @Nullable Double disconnectTimeoutS;
+
+    @Option(
             names = "--device-memory-mib",
             paramLabel = "N",
             description = "Memory on its devices, beside its model's. Default: 0.")
@@ -136,7 +142,8 @@ public final class SubmitCommand extends IdempotentCommand {
                 parameters,
                 onOriginUnreachable,
                 deviceMemoryMib,
-                deviceTypes == null ? null : DeviceTypes.parseWords(deviceTypes));
+                deviceTypes == null ? null : DeviceTypes.parseWords(deviceTypes),
+                disconnectTimeoutS);
         if (dryRun) {
             DryRunAnswer answer = connectToSite(transport).dryRunTask(task).join();
             printResult(answer, DryRunFormatter::formatAnswer);

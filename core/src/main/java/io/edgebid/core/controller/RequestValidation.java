@@ -6,6 +6,7 @@ import io.edgebid.core.model.DeviceNeeds;
 import io.edgebid.core.model.Directory;
 import io.edgebid.core.model.Formats;
 import io.edgebid.core.model.Site;
+import io.edgebid.core.model.SitePolicy;
 import io.edgebid.core.proto.SubmitTask;
 import io.edgebid.core.proto.TaskRecord;
 import org.jspecify.annotations.Nullable;
@@ -19,6 +20,16 @@ final class RequestValidation {
                 && !context.getLedger().hasFormat(Formats.RELEASE_0_6)) {
             return "a task cannot have device_memory_mib or device_types until every voter of site "
                     + context.getSiteId() + " has release 0.6.0";
+        }
+        double timeoutS = submission.getSpec().getDisconnectTimeoutS();
+        SitePolicy policy = context.getSite().policy();
+        if (timeoutS != 0 && !context.getLedger().hasFormat(Formats.RELEASE_0_6)) {
+            return "a task cannot have disconnect_timeout_s until every voter of site " + context.getSiteId()
+                    + " has release 0.6.0";
+        }
+        if (timeoutS != 0 && (timeoutS < policy.resolveDisconnectTimeoutS() || timeoutS > policy.resolveMaxDisconnectTimeoutS())) {
+            return "disconnect_timeout_s must be from %s to %s, the disconnect_timeout_s and max_disconnect_timeout_s of site %s, got %s"
+                    .formatted(policy.resolveDisconnectTimeoutS(), policy.resolveMaxDisconnectTimeoutS(), context.getSiteId(), timeoutS);
         }
         Directory directory = context.getDirectory();
         for (String district : submission.getSpec().getAllowedDistrictsList()) {

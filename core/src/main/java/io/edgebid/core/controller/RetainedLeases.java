@@ -38,10 +38,10 @@ final class RetainedLeases {
                     && context.getLedger().getTasks().listPlacedAt(generation.getSite()).stream()
                             .anyMatch(task -> Checkpoints.isTooLarge(task.getCheckpointError()))) {
                 generationsByHost.put(generation.getSite(), generation);
-                // The lost entries may have ended the origin lease.
-                writeGeneration(generation.toBuilder().clearOriginLeaseId());
+                // The lost entries may have ended these leases.
+                writeGeneration(generation.toBuilder().clearOriginLeaseId().clearTaskLeases());
             } else {
-                writeGeneration(generation.toBuilder().setRevoked(true));
+                writeGeneration(generation.toBuilder().setRevoked(true).clearTaskLeasesKept());
             }
         }
     }

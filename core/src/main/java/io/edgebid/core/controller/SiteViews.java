@@ -283,6 +283,7 @@ record SiteViews(LeaderContext context, Components components, Quorum quorum) {
         putIfSet(values, "move_cooldown_s", policy.moveCooldownS());
         putIfSet(values, "returns_per_second", policy.returnsPerSecond());
         putIfSet(values, "disconnect_timeout_s", policy.disconnectTimeoutS());
+        putIfSet(values, "max_disconnect_timeout_s", policy.maxDisconnectTimeoutS());
         return values;
     }
 

@@ -6,12 +6,13 @@ import io.edgebid.core.peer.Peer;
 import io.edgebid.core.proto.Generation;
 import io.edgebid.core.proto.LeaderTime;
 import io.edgebid.core.proto.WitnessReply;
+import io.edgebid.core.proto.TaskLease;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
 
-/** The evidence that an origin has about one generation: whether to revoke it, and when its grants are over. */
+/** The evidence that an origin has about one host: whether to revoke its generation, and when its grants are over. */
 final class HostMonitor {
     /**
      * Longer than a renewal interval plus a 2 s outage. Waiting this long costs nothing, since the last grant has to be
@@ -33,9 +34,9 @@ final class HostMonitor {
     private final Peer host;
     private final LeaseExtensions extensions;
     private final Map<String, WitnessState> statesByWitness = new HashMap<>();
+    private final Map<Long, Long> grantNanosByLeaseId = new HashMap<>();
     private long heardNanos;
     private long grantNanos;
-    private long originLeaseGrantNanos;
     private long auditNanos = Timing.NEVER;
     private long queryNanos = Timing.NEVER;
     private boolean digestMatched;
@@ -46,7 +47,6 @@ final class HostMonitor {
         this.host = host;
         this.heardNanos = context.getStartNanos();
         this.grantNanos = context.getStartNanos();
-        this.originLeaseGrantNanos = context.getStartNanos();
     }
 
     boolean isDigestMatched() {
@@ -68,21 +68,46 @@ final class HostMonitor {
     }
 
     /**
-     * Returns whether the grant that was just recorded may renew the origin lease too, and if so counts it. A host that is
-     * heard but hears nothing would otherwise keep that lease from ending.
+     * Returns whether the grant that was just recorded may renew this origin lease or task lease too, and if so counts it. A host
+     * that is heard but hears nothing would otherwise keep that lease from ending.
      */
-    boolean tryGrantOriginLease() {
-        if (getLinkSilence() >= ORIGIN_SILENCE + extensions.getGrantedNanos(host)) {
+    boolean tryGrantLease(long id, long extensionNanos) {
+        if (getLinkSilence() >= ORIGIN_SILENCE + extensionNanos) {
             return false;
         }
-        originLeaseGrantNanos = grantNanos;
+        grantNanosByLeaseId.put(id, grantNanos);
         return true;
     }
 
-    /** Returns whether the host is silent, and no grant of an origin lease can be in force. */
-    boolean isOriginLeaseOver() {
+    /** Returns whether the host is silent, and no grant of the origin lease can be in force. */
+    boolean isOriginLeaseOver(long id) {
         return getLinkSilence() >= ORIGIN_SILENCE + extensions.getGrantedNanos(host)
-                && isGrantOver(originLeaseGrantNanos);
+                && isGrantOver(getGrantNanos(id), extensions.getOwnMaxNanos());
+    }
+
+    /** Returns whether no grant of {@code lease} by its origin can be in force. */
+    boolean areOwnGrantsOver(TaskLease lease) {
+        return isGrantOver(getGrantNanos(lease.getId()), lease.getExtensionNanos());
+    }
+
+    /** Returns whether the host is silent, and nobody else can renew {@code lease}. */
+    boolean isOver(TaskLease lease) {
+        return !lease.getWitnessed()
+                && getLinkSilence() >= ORIGIN_SILENCE + lease.getExtensionNanos()
+                && areOwnGrantsOver(lease);
+    }
+
+    private long getGrantNanos(long leaseId) {
+        return grantNanosByLeaseId.getOrDefault(leaseId, context.getStartNanos());
+    }
+
+    void removeLease(long id) {
+        grantNanosByLeaseId.remove(id);
+    }
+
+    /** Forgets what the witnesses have said of the previous generation. */
+    void startGeneration() {
+        statesByWitness.clear();
     }
 
     void recordReply(String witness, WitnessReply reply) {
@@ -161,11 +186,11 @@ final class HostMonitor {
     }
 
     private boolean areOwnGrantsOver() {
-        return isGrantOver(grantNanos);
+        return isGrantOver(grantNanos, extensions.getOwnMaxNanos());
     }
 
-    private boolean isGrantOver(long startNanos) {
-        return context.getAge(startNanos) > Timing.addDrift(Timing.SITE_LEASE + extensions.getOwnMaxNanos());
+    private boolean isGrantOver(long startNanos, long extensionNanos) {
+        return context.getAge(startNanos) > Timing.addDrift(Timing.SITE_LEASE + extensionNanos);
     }
 
     long getLinkSilence() {

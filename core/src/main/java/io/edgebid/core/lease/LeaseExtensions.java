@@ -2,10 +2,12 @@ package io.edgebid.core.lease;
 
 import io.edgebid.core.leader.LeaderContext;
 import io.edgebid.core.model.Formats;
+import io.edgebid.core.model.SitePolicy;
 import io.edgebid.core.model.Timing;
 import io.edgebid.core.peer.Peer;
 import io.edgebid.core.proto.LeaseLimits;
 import io.edgebid.core.proto.LedgerRecord;
+import io.edgebid.core.proto.TaskSpec;
 
 /**
  * How much longer than {@link Timing#SITE_LEASE} an origin's own grants last, for its {@code disconnect_timeout_s}. A witness's
@@ -15,14 +17,33 @@ import io.edgebid.core.proto.LedgerRecord;
 public final class LeaseExtensions {
     private final LeaderContext context;
     private final long ownNanos;
+    private final long taskMaxNanos;
     private final long cityNanos;
 
     public LeaseExtensions(LeaderContext context) {
         this.context = context;
-        this.ownNanos = context.getSite().policy().computeLeaseExtensionNanos();
+        this.ownNanos = computeNanos(context.getSite().policy().resolveDisconnectTimeoutS());
+        this.taskMaxNanos = computeNanos(context.getSite().policy().resolveMaxDisconnectTimeoutS());
         this.cityNanos = context.getDirectory().getSites().stream()
-                .mapToLong(site -> site.policy().computeLeaseExtensionNanos())
+                .mapToLong(site -> computeNanos(site.policy().resolveMaxDisconnectTimeoutS()))
                 .reduce(0, Math::max);
+    }
+
+    /** Returns the extension with which a lease survives a cut of {@code timeoutS}. A clock's drift must not use it up. */
+    public static long computeNanos(double timeoutS) {
+        return Timing.addDrift(Timing.fromSeconds(timeoutS - SitePolicy.MIN_DISCONNECT_TIMEOUT_S));
+    }
+
+    /** Returns the extension of a lease for the task's own timeout, or 0 if it needs none or {@code host} cannot hold one. */
+    long getTaskNanos(TaskSpec spec, Peer host) {
+        // Whole seconds bound the number of leases.
+        long nanos = limitTaskNanos(computeNanos(Math.ceil(spec.getDisconnectTimeoutS())));
+        return nanos > ownNanos && host.hasFormat(Formats.RELEASE_0_6) ? nanos : 0;
+    }
+
+    /** A restored site waits only for what the directory allows, which may be less than when the task was submitted. */
+    long limitTaskNanos(long nanos) {
+        return Math.min(nanos, Math.min(taskMaxNanos, context.getLedger().getLeaseLimits().getCityExtensionNanos()));
     }
 
     /** Raises the stored bounds at once, and lowers each once no grant under it can be in force. A term has one directory. */

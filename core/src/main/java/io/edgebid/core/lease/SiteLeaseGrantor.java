@@ -12,6 +12,9 @@ import io.edgebid.core.proto.LeaseRequest;
 import io.edgebid.core.proto.LedgerRecord;
 import io.edgebid.core.proto.Placement;
 import io.edgebid.core.proto.SiteMessage;
+import io.edgebid.core.proto.TaskLease;
+import io.edgebid.core.proto.TaskRecord;
+import io.edgebid.core.proto.TaskSpec;
 import io.edgebid.core.proto.WitnessReply;
 import io.edgebid.core.proto.WitnessRequest;
 import java.util.HashMap;
@@ -20,6 +23,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -33,10 +37,10 @@ public final class SiteLeaseGrantor {
         /** The host gets no more grants, but may still be running its tasks. */
         void onLeaseRevoked(String host);
 
-        /** The host runs none of this origin's tasks, and never will again under this generation. */
+        /** The host will never again run a task under this generation, unless that {@linkplain SiteLeaseGrantor#hasTaskLease has a task lease}. */
         void onLeaseOver(String host);
 
-        /** The host's origin lease is over, so some of its placements may have {@linkplain SiteLeaseGrantor#hasLostOriginLease lost it}. */
+        /** An origin lease or a task lease of the host is over, so some of its placements may have {@linkplain SiteLeaseGrantor#hasLostOriginLease lost it}. */
         void onOriginLeaseOver(String host);
     }
 
@@ -61,6 +65,33 @@ public final class SiteLeaseGrantor {
         return generation != null && generation.getRevoked();
     }
 
+    /** Returns whether the placement's task is to stop, or may yet continue under a next generation. */
+    public boolean isRevoked(Placement placement) {
+        Generation generation = context.getLedger().findGrantedGeneration(placement.getSite());
+        if (generation == null || !generation.getRevoked()) {
+            return false;
+        }
+        TaskLease lease = findTaskLease(generation, placement);
+        return lease == null
+                || !generation.getTaskLeasesKept()
+                || !placement.getConfirmed()
+                || getMonitor(placement.getSite()).areOwnGrantsOver(lease);
+    }
+
+    public boolean hasTaskLease(Placement placement) {
+        Generation generation = context.getLedger().findGrantedGeneration(placement.getSite());
+        return generation != null && findTaskLease(generation, placement) != null;
+    }
+
+    private static @Nullable TaskLease findTaskLease(Generation generation, Placement placement) {
+        for (TaskLease lease : generation.getTaskLeasesList()) {
+            if (lease.getId() == placement.getOriginLeaseId()) {
+                return lease;
+            }
+        }
+        return null;
+    }
+
     /** Returns whether the host, which may be this site, has a lease and messages pass in both directions. */
     public boolean isInContact(String host) {
         return context.isLocal(host) || (!isRevoked(host) && !getMonitor(host).isSuspected());
@@ -82,32 +113,79 @@ public final class SiteLeaseGrantor {
     public void openGeneration(String host) {
         reportedSilentHosts.remove(host);
         if (context.getLedger().findGrantedGeneration(host) == null) {
-            writeGeneration(Generation.newBuilder()
-                    .setSite(host)
-                    .setId(context.generateId())
-                    .addAllWitnesses(witnessSelector.chooseWitnesses(host)));
+            writeGeneration(createGeneration(host));
         }
         if (!context.getLedger().getTasks().hasTasksAt(host)) {
             getMonitor(host).recordContact();
         }
     }
 
-    /** Makes sure that an origin lease covers a task about to be placed at the host, and returns its id. */
-    public long openOriginLease(String host) {
+    private Generation.Builder createGeneration(String host) {
+        return Generation.newBuilder()
+                .setSite(host)
+                .setId(context.generateId())
+                .addAllWitnesses(witnessSelector.chooseWitnesses(host));
+    }
+
+    /** Returns the id of the origin lease or task lease for a task about to be placed at the host, or 0 if the generation covers it. */
+    public long openLease(String host, TaskSpec spec) {
         Generation generation = requireNonNull(context.getLedger().findGrantedGeneration(host));
+        long extensionNanos = extensions.getTaskNanos(spec, peers.getPeer(host));
+        if (extensionNanos > 0) {
+            return openTaskLease(generation, extensionNanos, /* witnessed= */ !spec.getOriginLeaseRequired());
+        }
+        if (!spec.getOriginLeaseRequired()) {
+            return 0;
+        }
         if (generation.getOriginLeaseId() == 0) {
             generation = writeGeneration(generation.toBuilder().setOriginLeaseId(context.generateId()));
         }
         return generation.getOriginLeaseId();
     }
 
-    /** Returns whether the placement ran under an origin lease that is over for good. */
+    private long openTaskLease(Generation generation, long extensionNanos, boolean witnessed) {
+        for (TaskLease lease : generation.getTaskLeasesList()) {
+            if (lease.getExtensionNanos() == extensionNanos && lease.getWitnessed() == witnessed) {
+                return lease.getId();
+            }
+        }
+        TaskLease.Builder lease = TaskLease.newBuilder()
+                .setId(context.generateId())
+                .setExtensionNanos(extensionNanos)
+                .setWitnessed(witnessed);
+        writeGeneration(removeTaskLeases(generation, _ -> false).toBuilder().addTaskLeases(lease));
+        return lease.getId();
+    }
+
+    /** Removes those that are over, and those that no task has. */
+    private Generation removeTaskLeases(Generation generation, Predicate<TaskLease> isOver) {
+        if (generation.getTaskLeasesCount() == 0) {
+            return generation;
+        }
+        Set<Long> usedIds = new HashSet<>();
+        for (TaskRecord task : context.getLedger().getTasks().listPlacedAt(generation.getSite())) {
+            usedIds.add(task.getPlacement().getOriginLeaseId());
+        }
+        Generation.Builder remaining = generation.toBuilder().clearTaskLeases();
+        for (TaskLease lease : generation.getTaskLeasesList()) {
+            if (usedIds.contains(lease.getId()) && !isOver.test(lease)) {
+                remaining.addTaskLeases(lease);
+            } else {
+                getMonitor(generation.getSite()).removeLease(lease.getId());
+            }
+        }
+        return remaining.getTaskLeasesCount() == generation.getTaskLeasesCount() ? generation : writeGeneration(remaining);
+    }
+
+    /** Returns whether the placement ran under an origin lease or a task lease that is over for good. */
     public boolean hasLostOriginLease(Placement placement) {
         if (placement.getOriginLeaseId() == 0) {
             return false;
         }
         Generation generation = context.getLedger().findGrantedGeneration(placement.getSite());
-        return generation != null && generation.getOriginLeaseId() != placement.getOriginLeaseId();
+        return generation != null
+                && generation.getOriginLeaseId() != placement.getOriginLeaseId()
+                && findTaskLease(generation, placement) == null;
     }
 
     /** Returns a grant to send with the current output, or null if the host has no generation in force. */
@@ -119,31 +197,44 @@ public final class SiteLeaseGrantor {
         }
         context.requireLeadership();
         HostMonitor monitor = getMonitor(host);
-        return LeaseGrant.newBuilder()
+        long extensionNanos = extensions.getGrantedNanos(peers.getPeer(host));
+        LeaseGrant.Builder grant = LeaseGrant.newBuilder()
                 .setLease(toLeaseId(generation))
                 .setStart(monitor.recordGrant())
-                .setExtensionNanos(extensions.getGrantedNanos(peers.getPeer(host)))
+                .setExtensionNanos(extensionNanos)
                 .setDigestMatched(monitor.isDigestMatched())
                 .setOriginLeaseId(
-                        generation.getOriginLeaseId() != 0 && monitor.tryGrantOriginLease()
+                        generation.getOriginLeaseId() != 0 && monitor.tryGrantLease(generation.getOriginLeaseId(), extensionNanos)
                                 ? generation.getOriginLeaseId()
                                 : 0)
                 .addAllWitnesses(generation.getWitnessesList())
                 .addAllWitnessNonces(generation.getWitnessesList().stream()
                         .map(witness -> peers.getPeer(witness).getGroupNonce())
                         .toList())
-                .setWitnessVersion(generation.getWitnessVersion())
-                .build();
+                .setWitnessVersion(generation.getWitnessVersion());
+        for (TaskLease lease : generation.getTaskLeasesList()) {
+            if (monitor.tryGrantLease(lease.getId(), lease.getExtensionNanos())) {
+                grant.addTaskLeases(
+                        lease.toBuilder().setExtensionNanos(extensions.limitTaskNanos(lease.getExtensionNanos())));
+            }
+        }
+        return grant.build();
     }
 
     public void handleLeaseRequest(String host, LeaseRequest request) {
         Generation generation = context.getLedger().findGrantedGeneration(host);
-        if (generation == null
-                || generation.getRevoked()
-                || generation.getId() != request.getLease().getGenerationId()) {
+        if (generation == null) {
             return;
         }
         HostMonitor monitor = getMonitor(host);
+        if (generation.getRevoked() || generation.getId() != request.getLease().getGenerationId()) {
+            // Only a grant tells the host of the generation that continues its task leases.
+            if (generation.getTaskLeasesCount() > 0) {
+                hostsAwaitingRenewal.add(host);
+                monitor.recordContact();
+            }
+            return;
+        }
         if (generation.getPreviousWitnessesCount() > 0
                 && request.getWitnessVersion() == generation.getWitnessVersion()) {
             // Whatever the host accepted from the previous witnesses began before this request, so a grant covers it.
@@ -192,7 +283,6 @@ public final class SiteLeaseGrantor {
     public void tick(Listener listener) {
         extensions.tick();
         hostsAwaitingRenewal.forEach(this::sendGrant);
-        hostsAwaitingRenewal.clear();
         endOriginLeases(listener);
         context.getLedger().listGrantedGenerations().forEach(this::storeRemovedWitnesses);
         for (Generation generation : context.getLedger().listGrantedGenerations()) {
@@ -209,12 +299,14 @@ public final class SiteLeaseGrantor {
                 queryUnprobedWitnesses(generation);
                 witnessSelector.reviseWitnesses(generation);
             } else if (monitor.isRevocationJustified(generation)) {
-                askWitnesses(writeGeneration(generation.toBuilder().setRevoked(true)));
+                askWitnesses(writeGeneration(
+                        generation.toBuilder().setRevoked(true).setTaskLeasesKept(generation.getTaskLeasesCount() > 0)));
                 listener.onLeaseRevoked(host);
             } else if (monitor.tryStartQuery()) {
                 askWitnesses(generation);
             }
         }
+        hostsAwaitingRenewal.clear();
     }
 
     /** Returns the hosts to ask about their tasks, since they reply but request no lease. Called at each tick. */
@@ -234,7 +326,7 @@ public final class SiteLeaseGrantor {
         witnessSelector.excludeSite(site);
         for (Generation generation : context.getLedger().listGrantedGenerations()) {
             if (generation.getSite().equals(site)) {
-                askWitnesses(writeGeneration(generation.toBuilder().setRevoked(true)));
+                askWitnesses(writeGeneration(generation.toBuilder().setRevoked(true).clearTaskLeases()));
                 listener.onLeaseOver(site);
             } else if (!generation.getRevoked()) {
                 witnessSelector.reviseWitnesses(generation);
@@ -299,11 +391,19 @@ public final class SiteLeaseGrantor {
         }
     }
 
-    /** No witness renews an origin lease, so an origin that is cut off can end it alone. */
+    /** An origin that is cut off can end alone the leases that no witness renews. */
     private void endOriginLeases(Listener listener) {
         for (Generation listed : context.getLedger().listGrantedGenerations()) {
-            if (listed.getOriginLeaseId() != 0 && getMonitor(listed.getSite()).isOriginLeaseOver()) {
-                writeGeneration(listed.toBuilder().clearOriginLeaseId());
+            HostMonitor monitor = getMonitor(listed.getSite());
+            Generation remaining = listed;
+            if (listed.getOriginLeaseId() != 0 && monitor.isOriginLeaseOver(listed.getOriginLeaseId())) {
+                monitor.removeLease(listed.getOriginLeaseId());
+                remaining = writeGeneration(listed.toBuilder().clearOriginLeaseId());
+            }
+            if (listed.getTaskLeasesCount() > 0 && listed.getTaskLeasesList().stream().anyMatch(monitor::isOver)) {
+                remaining = removeTaskLeases(remaining, monitor::isOver);
+            }
+            if (!remaining.equals(listed)) {
                 listener.onOriginLeaseOver(listed.getSite());
             }
         }
@@ -316,9 +416,17 @@ public final class SiteLeaseGrantor {
         }
         HostMonitor monitor = getMonitor(host);
         if (monitor.areGrantsOver(generation, witness -> isDeleted(generation, witness)) || monitor.hasHandedOver()) {
+            List<TaskLease> taskLeases =
+                    removeTaskLeases(generation, monitor::areOwnGrantsOver).getTaskLeasesList();
             listener.onLeaseOver(host);
-            context.write(LedgerRecord.newBuilder().setRemoveGrantedGenerationSite(host));
-            monitorsByHost.remove(host);
+            if (taskLeases.isEmpty()) {
+                context.write(LedgerRecord.newBuilder().setRemoveGrantedGenerationSite(host));
+                monitorsByHost.remove(host);
+            } else if (generation.getTaskLeasesKept() && hostsAwaitingRenewal.contains(host)) {
+                monitor.startGeneration();
+                writeGeneration(createGeneration(host).addAllTaskLeases(taskLeases));
+                sendGrant(host);
+            }
         } else if (monitor.tryStartQuery()) {
             askWitnesses(generation);
         }

@@ -11,6 +11,7 @@ import io.edgebid.core.proto.LeaseRequest;
 import io.edgebid.core.proto.LedgerRecord;
 import io.edgebid.core.proto.ReservationOrBuilder;
 import io.edgebid.core.proto.SiteMessage;
+import io.edgebid.core.proto.TaskLease;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -40,6 +41,7 @@ public final class SiteLeaseHolder {
 
     private static final class Renewal {
         final Map<String, Long> witnessStartNanos = new HashMap<>();
+        final Map<Long, Long> expiryNanosByTaskLeaseId = new HashMap<>();
         long generationId;
 
         long startNanos = Timing.NEVER;
@@ -63,7 +65,7 @@ public final class SiteLeaseHolder {
         this.context = context;
     }
 
-    /** Returns the id of the generation or the origin lease under which the confirmed task runs. */
+    /** Returns the id of the generation, origin lease or task lease under which the confirmed task runs. */
     public static long getCoveringId(Confirm confirm) {
         return confirm.getOriginLeaseId() != 0
                 ? confirm.getOriginLeaseId()
@@ -80,7 +82,9 @@ public final class SiteLeaseHolder {
         if (renewal.originLeaseId != 0 && renewal.originLeaseId == lease.getGenerationId()) {
             return renewal.originLeaseExpiryNanos;
         }
-        return renewal.generationId == lease.getGenerationId() ? renewal.expiryNanos : Timing.NEVER;
+        return renewal.generationId == lease.getGenerationId()
+                ? renewal.expiryNanos
+                : renewal.expiryNanosByTaskLeaseId.getOrDefault(lease.getGenerationId(), Timing.NEVER);
     }
 
     /** Returns whether the grant renewed a lease that was close to its end or past it. */
@@ -115,6 +119,7 @@ public final class SiteLeaseHolder {
                     witness -> renewal.witnessStartNanos.getOrDefault(witness, Timing.NEVER));
         }
         renewal.expiryNanos = Math.max(renewal.expiryNanos, startNanos + durationNanos);
+        renewTaskLeases(renewal, fromOrigin ? grant.getTaskLeasesList() : generation.getTaskLeasesList(), startNanos);
         if (startNanos <= renewal.startNanos) {
             return originLeaseUrgent;
         }
@@ -124,6 +129,16 @@ public final class SiteLeaseHolder {
         }
         renewal.startNanos = startNanos;
         return urgent || originLeaseUrgent;
+    }
+
+    private void renewTaskLeases(Renewal renewal, List<TaskLease> leases, long startNanos) {
+        if (!leases.isEmpty()) {
+            renewal.expiryNanosByTaskLeaseId.values().removeIf(expiryNanos -> expiryNanos < startNanos);
+        }
+        for (TaskLease lease : leases) {
+            renewal.expiryNanosByTaskLeaseId.merge(
+                    lease.getId(), startNanos + Timing.SITE_LEASE + lease.getExtensionNanos(), Math::max);
+        }
     }
 
     /** Returns whether the origin lease is new, or was close to its end or past it. */
@@ -171,7 +186,8 @@ public final class SiteLeaseHolder {
                 boolean early = intervalNanos < Timing.SITE_LEASE_RENEWAL_INTERVAL + Timing.TICK_INTERVAL / 2
                         && context.getAge(Math.max(renewal.requestNanos, renewal.extraRequestNanos))
                                 > intervalNanos - Timing.TICK_INTERVAL;
-                if (early || (granted && isUrgent(renewal.expiryNanos)) || isUrgent(renewal.originLeaseExpiryNanos)) {
+                if (early || (granted && isUrgent(renewal.expiryNanos)) || isUrgent(renewal.originLeaseExpiryNanos)
+ || renewal.expiryNanosByTaskLeaseId.values().stream().anyMatch(this::isUrgent)) {
                     // It lists no task, so it costs little.
                     renewal.extraRequestNanos = context.getNowNanos();
                     context.send(origin, SiteMessage.newBuilder().setLeaseRequest(request.setLastAttemptId(0)));
@@ -236,6 +252,12 @@ public final class SiteLeaseHolder {
                 .addAllWitnesses(grant.getWitnessesList())
                 .setWitnessVersion(grant.getWitnessVersion());
         generation.addAllWitnessNonces(mergeNonces(grant, order == 0 ? stored : null));
+        for (TaskLease lease : grant.getTaskLeasesList()) {
+            if (lease.getWitnessed()) {
+                // A witness's grants are never extended.
+                generation.addTaskLeases(lease.toBuilder().clearExtensionNanos());
+            }
+        }
         if (!generation.build().equals(stored)) {
             renewal.storedNanos = context.getNowNanos();
             context.write(LedgerRecord.newBuilder().setPutHeldGeneration(generation));

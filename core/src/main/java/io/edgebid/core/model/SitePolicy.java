@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  * @param servedOrigins the only other sites whose tasks the site takes
  * @param originFractions the most that the tasks of one other origin may take, by its id or else by {@link #ANY_ORIGIN}
  * @param disconnectTimeoutS the longest cut between this site and a host that stops none of this site's tasks there
+ * @param maxDisconnectTimeoutS the most that one of its tasks may set instead
  */
 public record SitePolicy(
         @Nullable Double highWatermark,
@@ -38,7 +39,8 @@ public record SitePolicy(
         @Nullable List<ModelHint> warmModels,
         @Nullable List<String> servedOrigins,
         @Nullable Map<String, Double> originFractions,
-        @Nullable Double disconnectTimeoutS) {
+        @Nullable Double disconnectTimeoutS,
+        @Nullable Double maxDisconnectTimeoutS) {
     /** The values of the API's field of the same name. */
     public enum OnOriginUnreachable {
         CONTINUE,
@@ -66,7 +68,7 @@ public record SitePolicy(
     private static final int MAX_CHECKPOINT_RATE_MBPS = 100_000;
 
     /** What a lease of {@link Timing#SITE_LEASE} survives. */
-    private static final int MIN_DISCONNECT_TIMEOUT_S = 2;
+    public static final int MIN_DISCONNECT_TIMEOUT_S = 2;
 
     /** Half of {@link Timing#RETENTION}, for which the other sites remember a value that has been lowered. */
     public static final int MAX_DISCONNECT_TIMEOUT_S = 300;
@@ -85,6 +87,7 @@ public record SitePolicy(
         checkRange("returns_per_second", returnsPerSecond, 0, MAX_RETURNS_PER_SECOND);
         checkRange("cache_fraction", cacheFraction, 0, 1);
         checkRange("disconnect_timeout_s", disconnectTimeoutS, MIN_DISCONNECT_TIMEOUT_S, MAX_DISCONNECT_TIMEOUT_S);
+        checkRange("max_disconnect_timeout_s", maxDisconnectTimeoutS, MIN_DISCONNECT_TIMEOUT_S, MAX_DISCONNECT_TIMEOUT_S);
         if (warmModels != null) {
             warmModels = List.copyOf(warmModels);
             checkRange("the number of warm_models", warmModels.size(), 0, Models.MAX_SHARED_COUNT);
@@ -125,6 +128,7 @@ public record SitePolicy(
                 null,
                 null,
                 null,
+                null,
                 null);
     }
 
@@ -143,7 +147,8 @@ public record SitePolicy(
                 warmModels,
                 servedOrigins,
                 originFractions,
-                disconnectTimeoutS);
+                disconnectTimeoutS,
+                maxDisconnectTimeoutS);
     }
 
     public SitePolicy withOriginLimits(@Nullable List<String> origins, @Nullable Map<String, Double> fractions) {
@@ -161,7 +166,8 @@ public record SitePolicy(
                 warmModels,
                 origins,
                 fractions,
-                disconnectTimeoutS);
+                disconnectTimeoutS,
+                maxDisconnectTimeoutS);
     }
 
     /** Returns the most that the tasks of this other origin may take: 0 if it is not served, and null without a limit. */
@@ -232,10 +238,15 @@ public record SitePolicy(
                 warmModels,
                 servedOrigins,
                 originFractions,
-                disconnectTimeoutS);
+                disconnectTimeoutS,
+                maxDisconnectTimeoutS);
     }
 
     public SitePolicy withDisconnectTimeout(@Nullable Double timeoutS) {
+        return withDisconnectTimeouts(timeoutS, maxDisconnectTimeoutS);
+    }
+
+    public SitePolicy withDisconnectTimeouts(@Nullable Double timeoutS, @Nullable Double maxTimeoutS) {
         return new SitePolicy(
                 highWatermark,
                 lowWatermark,
@@ -250,14 +261,16 @@ public record SitePolicy(
                 warmModels,
                 servedOrigins,
                 originFractions,
-                timeoutS);
+                timeoutS,
+                maxTimeoutS);
     }
 
-    /** Returns how much longer than {@link Timing#SITE_LEASE} this site's grants last. A clock's drift must not use that up. */
-    public long computeLeaseExtensionNanos() {
-        return disconnectTimeoutS == null
-                ? 0
-                : Timing.addDrift(Timing.fromSeconds(disconnectTimeoutS - MIN_DISCONNECT_TIMEOUT_S));
+    public double resolveDisconnectTimeoutS() {
+        return disconnectTimeoutS == null ? MIN_DISCONNECT_TIMEOUT_S : disconnectTimeoutS;
+    }
+
+    public double resolveMaxDisconnectTimeoutS() {
+        return Math.max(resolveDisconnectTimeoutS(), Objects.requireNonNullElse(maxDisconnectTimeoutS, 0.0));
     }
 
     public double resolveCacheFraction() {

@@ -156,9 +156,9 @@ public record Demand(
         Announcement.Builder announcement = Announcement.newBuilder()
                 // Parameters may hold a camera's password, so only the winner gets them, with the confirm.
                 .setSpec(
-                        spec.getParameters().isEmpty()
+                        spec.getParameters().isEmpty() && spec.getDisconnectTimeoutS() == 0
                                 ? spec
-                                : spec.toBuilder().clearParameters().build())
+                                : spec.toBuilder().clearParameters().clearDisconnectTimeoutS().build())
                 .setRunning(sourceSite != null)
                 .setRestoreMs(restoreMs)
                 .setCause(cause);

@@ -145,6 +145,9 @@ record HostCodec(LeaderContext context, PeerTable peers, WorkerLeases workers, S
                     confirm.setFailures(task.getFailures());
                 }
                 if (!context.isLocal(host)) {
+                    if (leases.isRevoked(host) && leases.hasTaskLease(task.getPlacement())) {
+                        return;
+                    }
                     confirm.setLease(requireNonNull(leases.createGrant(host), "a placed task has no site lease"));
                 }
                 message.setConfirm(confirm);

@@ -371,7 +371,7 @@ public final class Origin implements SiteLeaseGrantor.Listener {
         reconcileEach(tasks.listPreparingAt(host), new Input.WinnerUnreachable());
         long sinceUnixMillis = events.getUnixMillis() - (long) Timing.toMillis(silenceNanos);
         updatePlacements(
-                host, placement -> ReportedStatus.markUnreachable(placement, sinceUnixMillis, leases.isRevoked(host)));
+                host, placement -> ReportedStatus.markUnreachable(placement, sinceUnixMillis, leases.isRevoked(placement)));
     }
 
     private void updatePlacements(String host, UnaryOperator<Placement> change) {
@@ -393,7 +393,7 @@ public final class Origin implements SiteLeaseGrantor.Listener {
     public void onLeaseOver(String host) {
         // Its revocation ends with this call, and nothing would keep a task from moving there afterwards.
         reconcileEach(tasks.listPreparingAt(host), new Input.WinnerUnreachable());
-        endLeases(host, _ -> true);
+        endLeases(host, placement -> !leases.hasTaskLease(placement));
     }
 
     @Override

@@ -148,9 +148,7 @@ record TaskCodec(LeaderContext context, SiteLeaseGrantor leases) {
         encoded.clearFailedPreemption();
         if (!context.isLocal(placement.getSite())) {
             leases.openGeneration(placement.getSite());
-            if (encoded.getSpec().getOriginLeaseRequired()) {
-                placement.setOriginLeaseId(leases.openOriginLease(placement.getSite()));
-            }
+            placement.setOriginLeaseId(leases.openLease(placement.getSite(), encoded.getSpec()));
         }
         return placement
                 .setConfirmed(false)

@@ -1,5 +1,6 @@
 package io.edgebid.lab.check;
 
+import io.edgebid.core.lease.LeaseExtensions;
 import io.edgebid.core.model.Site;
 import io.edgebid.core.model.Timing;
 import io.edgebid.lab.check.SiteOutages.MachineOutage;
@@ -8,6 +9,7 @@ import io.edgebid.lab.scenario.WorkloadEvent.Submit;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A task at a site of five or more processes outlives any two others, and one with {@code on_origin_unreachable: return} runs again soon after
@@ -18,10 +20,10 @@ public record ContinuityCheck(RunIndex run, Consumer<Violation> violations) {
     private static final int TOLERATED_COUNT = 2;
 
     /** The origin waits out a longer {@code disconnect_timeout_s} on a clock that may be slow. */
-    public static long computeMaxReturnUs(Site origin) {
+    public static long computeMaxReturnUs(Site origin, @Nullable Double taskTimeoutS) {
+        double timeoutS = taskTimeoutS == null ? origin.policy().resolveDisconnectTimeoutS() : Math.ceil(taskTimeoutS);
         return MAX_RETURN_US
-                + Timing.toMicros(
-                        Timing.addDrift(Timing.addDrift(origin.policy().computeLeaseExtensionNanos())));
+                + Timing.toMicros(Timing.addDrift(Timing.addDrift(LeaseExtensions.computeNanos(timeoutS))));
     }
 
     void checkRun() {
@@ -69,8 +71,9 @@ public record ContinuityCheck(RunIndex run, Consumer<Violation> violations) {
 
     private void checkReturn(TaskTimeline task, Submit submit, Execution hosted, Outage cut) {
         Site origin = run.getDirectory().getSite(submit.site());
-        Interval window =
-                new Interval(cut.appliedUs(), cut.appliedUs() + computeMaxReturnUs(origin) + run.getClockErrorUs());
+        Interval window = new Interval(
+                cut.appliedUs(),
+                cut.appliedUs() + computeMaxReturnUs(origin, submit.disconnectTimeoutS()) + run.getClockErrorUs());
         if (new Interval(hosted.startUs(), hosted.endUs()).contains(window.startUs())
                 && window.endUs() < Math.min(cut.endUs(), run.getEndUs())
                 && task.executions().stream()

@@ -116,7 +116,8 @@ public record City(@Nullable String name, List<CitySite> sites, List<CityLink> l
             @Nullable List<ModelHint> warmModels,
             @Nullable List<String> servedOrigins,
             @Nullable Map<String, Double> originFractions,
-            @Nullable Double disconnectTimeoutS) {
+            @Nullable Double disconnectTimeoutS,
+            @Nullable Double maxDisconnectTimeoutS) {
         // A site id becomes a file name in the run record.
         private static final Pattern ID_PATTERN = Pattern.compile("(?!\\.)[^/\\\\\\p{Cntrl}]{1,64}");
 
@@ -151,7 +152,8 @@ public record City(@Nullable String name, List<CitySite> sites, List<CityLink> l
                     warmModels,
                     servedOrigins,
                     originFractions,
-                    disconnectTimeoutS);
+                    disconnectTimeoutS,
+                    maxDisconnectTimeoutS);
         }
 
         public static CitySite of(String id, @Nullable String district, int uplinkMbps, List<MachineGroup> machines) {
@@ -200,7 +202,8 @@ public record City(@Nullable String name, List<CitySite> sites, List<CityLink> l
                     policy.warmModels(),
                     policy.servedOrigins(),
                     policy.originFractions(),
-                    policy.disconnectTimeoutS());
+                    policy.disconnectTimeoutS(),
+                    policy.maxDisconnectTimeoutS());
         }
 
         public CitySite withPolicy(SitePolicy policy) {
@@ -257,7 +260,8 @@ public record City(@Nullable String name, List<CitySite> sites, List<CityLink> l
                     warmModels,
                     servedOrigins,
                     originFractions,
-                    disconnectTimeoutS);
+                    disconnectTimeoutS,
+                    maxDisconnectTimeoutS);
         }
 
         public Site toSite(int processCount) {

@@ -113,6 +113,7 @@ public sealed interface WorkloadEvent {
             @Nullable List<String> allowedDistricts,
             @Nullable Location location,
             @Nullable OnOriginUnreachable onOriginUnreachable,
+            @Nullable Double disconnectTimeoutS,
             @Nullable Integer stateBytes,
             @Nullable Integer changedBytesPerS,
             @Nullable Integer contextTokens)
@@ -152,6 +153,7 @@ public sealed interface WorkloadEvent {
                     onOriginUnreachable,
                     null,
                     null,
+                    null,
                     null);
         }
 
@@ -172,20 +174,31 @@ public sealed interface WorkloadEvent {
                     allowedDistricts,
                     location == null || location.site().equals(site) ? null : location.site(),
                     getWork().toParameters(),
-                    onOriginUnreachable);
+                    onOriginUnreachable,
+                    null,
+                    null,
+                    disconnectTimeoutS);
         }
 
         /** Returns a task with the same origin and requirements. */
         public Submit copyAs(String newTask, @Nullable Double newAtMs, @Nullable Location newLocation) {
-            return copyAs(newTask, newAtMs, newLocation, getWork());
+            return copyAs(newTask, newAtMs, newLocation, getWork(), disconnectTimeoutS);
         }
 
         public Submit withWork(DeclaredWork work) {
-            return copyAs(task, atMs, location, work);
+            return copyAs(task, atMs, location, work, disconnectTimeoutS);
+        }
+
+        public Submit withDisconnectTimeout(@Nullable Double timeoutS) {
+            return copyAs(task, atMs, location, getWork(), timeoutS);
         }
 
         private Submit copyAs(
-                String newTask, @Nullable Double newAtMs, @Nullable Location newLocation, DeclaredWork work) {
+                String newTask,
+                @Nullable Double newAtMs,
+                @Nullable Location newLocation,
+                DeclaredWork work,
+                @Nullable Double timeoutS) {
             return new Submit(
                     newAtMs,
                     newTask,
@@ -202,6 +215,7 @@ public sealed interface WorkloadEvent {
                     allowedDistricts,
                     newLocation,
                     onOriginUnreachable,
+                    timeoutS,
                     omitZero(work.stateBytes()),
                     omitZero(work.changedBytesPerS()),
                     omitZero(work.contextTokens()));

@@ -172,12 +172,20 @@ class QuorumShutdownTest extends AbstractCheckpointTest {
     /** The voters that are dead, and those that get SIGTERM, are the first or the last ones. The leader is the first. */
     @ParameterizedTest
     @CsvSource({
-        "10, 0, 3, true, 0", "10, 0, 3, false, 0", "10, 0, 3, true, 250", "7, 0, 3, false, 100", "10, 0, 5, true, 0",
-        "10, 2, 1, false, 0", "10, 1, 2, false, 0", "4, 0, 2, true, 0", "4, 0, 2, false, 0"
+        "10, 0, 3, true, 0",
+        "10, 0, 3, false, 0",
+        "10, 0, 3, true, 250",
+        "7, 0, 3, false, 100",
+        "10, 0, 5, true, 0",
+        "10, 2, 1, false, 0",
+        "10, 1, 2, false, 0",
+        "4, 0, 2, true, 0",
+        "4, 0, 2, false, 0"
     })
     void standbysReplaceVotersBeforeTheirExitEndsTheQuorum(
             int nodeCount, int deadCount, int leavingCount, boolean withLeader, int gapMillis) {
-        startTaskOnVoter(nodeCount, withLeader ? GroupSize.forNodeCount(nodeCount).getVoterCount() - 1 : 0);
+        startTaskOnVoter(
+                nodeCount, withLeader ? GroupSize.forNodeCount(nodeCount).getVoterCount() - 1 : 0);
         List<SimulatedNode> lost = (withLeader ? voters : voters.reversed()).subList(0, deadCount + leavingCount);
 
         lost.subList(0, deadCount).forEach(SimulatedNode::cutPower);

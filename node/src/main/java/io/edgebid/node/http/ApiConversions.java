@@ -83,6 +83,7 @@ public final class ApiConversions {
             submit.getSpecBuilder().setOriginLeaseRequired(task.onOriginUnreachable() == OnOriginUnreachable.RETURN);
         }
         submit.getSpecBuilder()
+                .setDisconnectTimeoutS(Objects.requireNonNullElse(task.disconnectTimeoutS(), 0.0))
                 .setDeviceMemoryMib(Objects.requireNonNullElse(task.deviceMemoryMib(), 0))
                 .addAllDeviceTypes(toTypeCosts(task.deviceTypes()));
         if (task.host() != null) {
@@ -221,7 +222,8 @@ public final class ApiConversions {
                 emptyToNull(spec.getAllowedDistrictsList()),
                 toOnOriginUnreachable(spec.getOriginLeaseRequired()),
                 spec.getDeviceMemoryMib() == 0 ? null : spec.getDeviceMemoryMib(),
-                toDeviceTypes(spec.getDeviceTypesList()));
+                toDeviceTypes(spec.getDeviceTypesList()),
+                spec.getDisconnectTimeoutS() == 0 ? null : spec.getDisconnectTimeoutS());
     }
 
     public static List<DeviceTypeCost> toTypeCosts(@Nullable DeviceTypes types) {

@@ -11,6 +11,7 @@ import io.edgebid.core.proto.SiteMessage;
 import io.edgebid.lab.check.ContinuityCheck;
 import io.edgebid.lab.check.Rule;
 import io.edgebid.lab.check.RunIndex;
+import io.edgebid.lab.check.TaskTimeline;
 import io.edgebid.lab.check.Violation;
 import io.edgebid.lab.emulation.LinkFaults;
 import io.edgebid.lab.record.RunRecord;
@@ -96,13 +97,12 @@ final class NetworkFaults implements SimulationListener {
         if (violation.rule() != Rule.RETURN_OVERDUE) {
             return false;
         }
+        TaskTimeline task = new RunIndex(record).getTask(requireNonNull(violation.task()));
         long cutUs = violation.timeUs()
-                - ContinuityCheck.computeMaxReturnUs(city.getDirectory().getSite(violation.site()));
-        String host = new RunIndex(record)
-                .getTask(requireNonNull(violation.task()))
-                .findExecutionBefore(cutUs + 1)
-                .orElseThrow()
-                .site();
+                - ContinuityCheck.computeMaxReturnUs(
+                        city.getDirectory().getSite(violation.site()),
+                        requireNonNull(task.findSubmit()).disconnectTimeoutS());
+        String host = task.findExecutionBefore(cutUs + 1).orElseThrow().site();
         return replays.stream()
                 .anyMatch(replay -> replay.sender().equals(host)
                         && replay.receiver().equals(violation.site())

@@ -70,14 +70,19 @@ final class RandomScenario {
         return Scenario.of(city, generator.events);
     }
 
-    /** Gives each site a timeout that is shorter than many cuts, so that extended leases both survive and end. */
+    /** Gives each site, and half of the tasks, a timeout that is shorter than many cuts, so that extended leases both survive and end. */
     static Scenario addDisconnectTimeouts(Scenario scenario, RandomGenerator random) {
         City city = scenario.city();
         List<CitySite> sites = city.sites().stream()
                 .map(site -> site.withPolicy(
-                        site.toPolicy().withDisconnectTimeout(drawElement(random, List.of(2.0, 3.0, 5.0)))))
+                        site.toPolicy().withDisconnectTimeouts(drawElement(random, List.of(2.0, 3.0, 5.0)), 8.0)))
                 .toList();
-        return Scenario.of(new City(city.name(), sites, city.links()), scenario.listEvents());
+        List<WorkloadEvent> events = scenario.listEvents().stream()
+                .map(event -> event instanceof Submit submit && random.nextBoolean()
+                        ? submit.withDisconnectTimeout(drawElement(random, List.of(5.0, 8.0)))
+                        : event)
+                .toList();
+        return Scenario.of(new City(city.name(), sites, city.links()), events);
     }
 
     /** Returns {@code site} with new capacities, each of which may be higher or lower. */
