@@ -27,9 +27,15 @@ final class RequestValidation {
             return "a task cannot have disconnect_timeout_s until every voter of site " + context.getSiteId()
                     + " has release 0.6.0";
         }
-        if (timeoutS != 0 && (timeoutS < policy.resolveDisconnectTimeoutS() || timeoutS > policy.resolveMaxDisconnectTimeoutS())) {
+        if (timeoutS != 0
+                && (timeoutS < policy.resolveDisconnectTimeoutS()
+                        || timeoutS > policy.resolveMaxDisconnectTimeoutS())) {
             return "disconnect_timeout_s must be from %s to %s, the disconnect_timeout_s and max_disconnect_timeout_s of site %s, got %s"
-                    .formatted(policy.resolveDisconnectTimeoutS(), policy.resolveMaxDisconnectTimeoutS(), context.getSiteId(), timeoutS);
+                    .formatted(
+                            policy.resolveDisconnectTimeoutS(),
+                            policy.resolveMaxDisconnectTimeoutS(),
+                            context.getSiteId(),
+                            timeoutS);
         }
         Directory directory = context.getDirectory();
         for (String district : submission.getSpec().getAllowedDistrictsList()) {

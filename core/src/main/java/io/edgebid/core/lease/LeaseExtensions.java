@@ -43,7 +43,9 @@ public final class LeaseExtensions {
 
     /** A restored site waits only for what the directory allows, which may be less than when the task was submitted. */
     long limitTaskNanos(long nanos) {
-        return Math.min(nanos, Math.min(taskMaxNanos, context.getLedger().getLeaseLimits().getCityExtensionNanos()));
+        return Math.min(
+                nanos,
+                Math.min(taskMaxNanos, context.getLedger().getLeaseLimits().getCityExtensionNanos()));
     }
 
     /** Raises the stored bounds at once, and lowers each once no grant under it can be in force. A term has one directory. */

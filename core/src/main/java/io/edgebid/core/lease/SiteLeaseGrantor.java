@@ -174,7 +174,9 @@ public final class SiteLeaseGrantor {
                 getMonitor(generation.getSite()).removeLease(lease.getId());
             }
         }
-        return remaining.getTaskLeasesCount() == generation.getTaskLeasesCount() ? generation : writeGeneration(remaining);
+        return remaining.getTaskLeasesCount() == generation.getTaskLeasesCount()
+                ? generation
+                : writeGeneration(remaining);
     }
 
     /** Returns whether the placement ran under an origin lease or a task lease that is over for good. */
@@ -204,7 +206,8 @@ public final class SiteLeaseGrantor {
                 .setExtensionNanos(extensionNanos)
                 .setDigestMatched(monitor.isDigestMatched())
                 .setOriginLeaseId(
-                        generation.getOriginLeaseId() != 0 && monitor.tryGrantLease(generation.getOriginLeaseId(), extensionNanos)
+                        generation.getOriginLeaseId() != 0
+                                        && monitor.tryGrantLease(generation.getOriginLeaseId(), extensionNanos)
                                 ? generation.getOriginLeaseId()
                                 : 0)
                 .addAllWitnesses(generation.getWitnessesList())
@@ -299,8 +302,9 @@ public final class SiteLeaseGrantor {
                 queryUnprobedWitnesses(generation);
                 witnessSelector.reviseWitnesses(generation);
             } else if (monitor.isRevocationJustified(generation)) {
-                askWitnesses(writeGeneration(
-                        generation.toBuilder().setRevoked(true).setTaskLeasesKept(generation.getTaskLeasesCount() > 0)));
+                askWitnesses(writeGeneration(generation.toBuilder()
+                        .setRevoked(true)
+                        .setTaskLeasesKept(generation.getTaskLeasesCount() > 0)));
                 listener.onLeaseRevoked(host);
             } else if (monitor.tryStartQuery()) {
                 askWitnesses(generation);
@@ -326,7 +330,8 @@ public final class SiteLeaseGrantor {
         witnessSelector.excludeSite(site);
         for (Generation generation : context.getLedger().listGrantedGenerations()) {
             if (generation.getSite().equals(site)) {
-                askWitnesses(writeGeneration(generation.toBuilder().setRevoked(true).clearTaskLeases()));
+                askWitnesses(
+                        writeGeneration(generation.toBuilder().setRevoked(true).clearTaskLeases()));
                 listener.onLeaseOver(site);
             } else if (!generation.getRevoked()) {
                 witnessSelector.reviseWitnesses(generation);
@@ -400,7 +405,8 @@ public final class SiteLeaseGrantor {
                 monitor.removeLease(listed.getOriginLeaseId());
                 remaining = writeGeneration(listed.toBuilder().clearOriginLeaseId());
             }
-            if (listed.getTaskLeasesCount() > 0 && listed.getTaskLeasesList().stream().anyMatch(monitor::isOver)) {
+            if (listed.getTaskLeasesCount() > 0
+                    && listed.getTaskLeasesList().stream().anyMatch(monitor::isOver)) {
                 remaining = removeTaskLeases(remaining, monitor::isOver);
             }
             if (!remaining.equals(listed)) {

@@ -186,8 +186,10 @@ public final class SiteLeaseHolder {
                 boolean early = intervalNanos < Timing.SITE_LEASE_RENEWAL_INTERVAL + Timing.TICK_INTERVAL / 2
                         && context.getAge(Math.max(renewal.requestNanos, renewal.extraRequestNanos))
                                 > intervalNanos - Timing.TICK_INTERVAL;
-                if (early || (granted && isUrgent(renewal.expiryNanos)) || isUrgent(renewal.originLeaseExpiryNanos)
- || renewal.expiryNanosByTaskLeaseId.values().stream().anyMatch(this::isUrgent)) {
+                if (early
+                        || (granted && isUrgent(renewal.expiryNanos))
+                        || isUrgent(renewal.originLeaseExpiryNanos)
+                        || renewal.expiryNanosByTaskLeaseId.values().stream().anyMatch(this::isUrgent)) {
                     // It lists no task, so it costs little.
                     renewal.extraRequestNanos = context.getNowNanos();
                     context.send(origin, SiteMessage.newBuilder().setLeaseRequest(request.setLastAttemptId(0)));
@@ -252,10 +254,10 @@ public final class SiteLeaseHolder {
                 .addAllWitnesses(grant.getWitnessesList())
                 .setWitnessVersion(grant.getWitnessVersion());
         generation.addAllWitnessNonces(mergeNonces(grant, order == 0 ? stored : null));
-        for (TaskLease lease : grant.getTaskLeasesList()) {
-            if (lease.getWitnessed()) {
+        for (TaskLease taskLease : grant.getTaskLeasesList()) {
+            if (taskLease.getWitnessed()) {
                 // A witness's grants are never extended.
-                generation.addTaskLeases(lease.toBuilder().clearExtensionNanos());
+                generation.addTaskLeases(taskLease.toBuilder().clearExtensionNanos());
             }
         }
         if (!generation.build().equals(stored)) {

@@ -87,7 +87,8 @@ public record SitePolicy(
         checkRange("returns_per_second", returnsPerSecond, 0, MAX_RETURNS_PER_SECOND);
         checkRange("cache_fraction", cacheFraction, 0, 1);
         checkRange("disconnect_timeout_s", disconnectTimeoutS, MIN_DISCONNECT_TIMEOUT_S, MAX_DISCONNECT_TIMEOUT_S);
-        checkRange("max_disconnect_timeout_s", maxDisconnectTimeoutS, MIN_DISCONNECT_TIMEOUT_S, MAX_DISCONNECT_TIMEOUT_S);
+        checkRange(
+                "max_disconnect_timeout_s", maxDisconnectTimeoutS, MIN_DISCONNECT_TIMEOUT_S, MAX_DISCONNECT_TIMEOUT_S);
         if (warmModels != null) {
             warmModels = List.copyOf(warmModels);
             checkRange("the number of warm_models", warmModels.size(), 0, Models.MAX_SHARED_COUNT);

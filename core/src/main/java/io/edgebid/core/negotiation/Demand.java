@@ -158,7 +158,10 @@ public record Demand(
                 .setSpec(
                         spec.getParameters().isEmpty() && spec.getDisconnectTimeoutS() == 0
                                 ? spec
-                                : spec.toBuilder().clearParameters().clearDisconnectTimeoutS().build())
+                                : spec.toBuilder()
+                                        .clearParameters()
+                                        .clearDisconnectTimeoutS()
+                                        .build())
                 .setRunning(sourceSite != null)
                 .setRestoreMs(restoreMs)
                 .setCause(cause);

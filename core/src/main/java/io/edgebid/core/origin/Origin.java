@@ -371,7 +371,8 @@ public final class Origin implements SiteLeaseGrantor.Listener {
         reconcileEach(tasks.listPreparingAt(host), new Input.WinnerUnreachable());
         long sinceUnixMillis = events.getUnixMillis() - (long) Timing.toMillis(silenceNanos);
         updatePlacements(
-                host, placement -> ReportedStatus.markUnreachable(placement, sinceUnixMillis, leases.isRevoked(placement)));
+                host,
+                placement -> ReportedStatus.markUnreachable(placement, sinceUnixMillis, leases.isRevoked(placement)));
     }
 
     private void updatePlacements(String host, UnaryOperator<Placement> change) {

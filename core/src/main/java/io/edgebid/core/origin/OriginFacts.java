@@ -105,7 +105,9 @@ record OriginFacts(
 
     @Override
     public boolean isRevoked(String site) {
-        return site.equals(row.getPlacement().getSite()) ? leases.isRevoked(row.getPlacement()) : leases.isRevoked(site);
+        return site.equals(row.getPlacement().getSite())
+                ? leases.isRevoked(row.getPlacement())
+                : leases.isRevoked(site);
     }
 
     @Override
