@@ -13,7 +13,6 @@ import io.edgebid.lab.scenario.WorkloadEvent.DiskState;
 import io.edgebid.lab.simulation.CityFixture;
 import io.edgebid.lab.simulation.SimulatedNode;
 import io.edgebid.lab.simulation.SimulationListener;
-import io.edgebid.node.replication.SnapshotInterval;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
@@ -24,17 +23,18 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A disk stalls just as its node replaces a file. That stops none of the node's tasks. */
 class StalledSyncTest extends AbstractCheckpointTest {
+    private static final int SNAPSHOT_ENTRY_COUNT = 2048;
     private static final int STALL_MILLIS = 10_000;
 
     private int renameCount;
 
     @Test
     void stallDuringASnapshotStopsNoTask() {
-        city = CityFixture.builder().addSite(ORIGIN, 3, 1).startCity();
+        city = CityFixture.builder().setSnapshotEntryCount(SNAPSHOT_ENTRY_COUNT).addSite(ORIGIN, 3, 1).startCity();
         SimulatedNode follower = findFollower();
         startTaskAndStall(follower, 1);
 
-        for (String id : createIds("other", SnapshotInterval.DEFAULT.entryCount() + 200)) {
+        for (String id : createIds("other", SNAPSHOT_ENTRY_COUNT + 200)) {
             city.submitTask(ORIGIN, createTask(id).setAcceleratorSlots(2));
         }
 
@@ -44,10 +44,10 @@ class StalledSyncTest extends AbstractCheckpointTest {
     /** The followers commit without the leader's disk, so its snapshot falls due before it has handed over. */
     @Test
     void leadersStallBeforeASnapshotStopsNoTask() {
-        city = CityFixture.builder().addSite(ORIGIN, 3, 1).startCity();
+        city = CityFixture.builder().setSnapshotEntryCount(SNAPSHOT_ENTRY_COUNT).addSite(ORIGIN, 3, 1).startCity();
         SimulatedNode leader = city.getLeader(ORIGIN);
         city.submitPinnedTask(ORIGIN, createTask(TASK), leader.getId().index());
-        List<String> ids = createIds("other", SnapshotInterval.DEFAULT.entryCount() + 50);
+        List<String> ids = createIds("other", SNAPSHOT_ENTRY_COUNT + 50);
 
         for (int index = 0; index < ids.size(); index++) {
             if (index == ids.size() - 100) {

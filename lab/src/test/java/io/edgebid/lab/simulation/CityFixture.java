@@ -28,6 +28,7 @@ import io.edgebid.lab.scenario.City;
 import io.edgebid.lab.scenario.City.CityLink;
 import io.edgebid.lab.scenario.City.CitySite;
 import io.edgebid.lab.scenario.City.MachineGroup;
+import io.edgebid.node.replication.SnapshotInterval;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -372,6 +373,7 @@ public final class CityFixture {
         private NegotiationPolicy policy = NegotiationPolicy.DEFAULT;
         private final Map<String, Integer> ledgerFormatsBySite = new LinkedHashMap<>();
         private long seed = 1;
+        private SnapshotInterval snapshotInterval = SnapshotInterval.DEFAULT;
 
         /** Adds sites of 3 machines with 4 slots each. */
         public Builder addSites(String... ids) {
@@ -419,12 +421,17 @@ public final class CityFixture {
             return this;
         }
 
+        public Builder setSnapshotEntryCount(int entryCount) {
+            snapshotInterval = new SnapshotInterval(entryCount, snapshotInterval.minBytes());
+            return this;
+        }
+
         /** Boots the city and advances time until it is ready. */
         public CityFixture startCity() {
             City city = new City("test", sites, List.copyOf(linksByPair.values()));
             return new CityFixture(
                     new SimulatedCity(
-                            city, new SimulationSettings(seed, City.PROCESS_PER_MACHINE, policy), hasStateStore),
+                            city, new SimulationSettings(seed, City.PROCESS_PER_MACHINE, policy, snapshotInterval), hasStateStore),
                     ledgerFormatsBySite);
         }
     }

@@ -436,8 +436,8 @@ final class LogStore {
         return memberships.reversed().stream().limit(2).toList();
     }
 
-    boolean needsCompaction(long minBytes) {
-        return file != null && rewrite == null && entryBytes > Math.max(minBytes, snapshotBytes);
+    boolean needsCompaction(long minBytes, int factor) {
+        return file != null && rewrite == null && entryBytes > factor * Math.max(minBytes, snapshotBytes);
     }
 
     boolean isDiskSlow() {

@@ -12,6 +12,9 @@ import java.lang.invoke.VarHandle;
 final class LogTruncation {
     private static final VarHandle RING_BUFFER = findRingBufferField();
 
+    /** Of the entries before a snapshot, which spare a follower that is a little behind the whole snapshot. */
+    private static final int MAX_RETAINED_BYTES = 4 << 20;
+
     /** The sequence of an entry is its index minus 1. */
     private long previousHeadSequence;
 
@@ -40,5 +43,15 @@ final class LogTruncation {
     void finishTruncation(RaftLog log) {
         ArrayRingbuffer<?> entries = (ArrayRingbuffer<?>) RING_BUFFER.get(log);
         entries.setHeadSequence(Math.max(entries.headSequence(), previousHeadSequence));
+        long firstSequence = log.snapshotIndex();
+        for (long byteCount = 0; firstSequence > entries.headSequence() && byteCount < MAX_RETAINED_BYTES; firstSequence--) {
+            if (log.getLogEntry(firstSequence).getOperation() instanceof Operation.Data data) {
+                byteCount += data.bytes().size();
+            }
+        }
+        for (long sequence = entries.headSequence(); sequence < firstSequence; sequence++) {
+            entries.set(sequence, null);
+        }
+        entries.setHeadSequence(Math.max(entries.headSequence(), firstSequence));
     }
 }

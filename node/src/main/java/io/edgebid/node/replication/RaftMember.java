@@ -46,6 +46,8 @@ final class RaftMember {
     private static final int MAX_PENDING_ENTRY_COUNT = 1024;
 
     private static final int MAX_BATCH_ENTRY_COUNT = 256;
+    /** A site without requests commits at most this many between two calls of {@link #compactLog}. */
+    private static final int MAX_IDLE_ENTRY_COUNT = 6;
     /** Limits the elections at a site whose disks are all slow, or whose voters each lack a link. */
     private static final long MIN_TRANSFER_INTERVAL_NANOS = 30_000_000_000L;
 
@@ -70,6 +72,7 @@ final class RaftMember {
     private @Nullable Endpoint latestVoter;
     private long leadershipNanos;
     private long nextTransferNanos;
+    private long previousCommitIndex;
 
     private RaftMember(LocalNode local, GroupId group, RaftNode.RaftNodeBuilder builder) {
         this.local = local;
@@ -340,9 +343,12 @@ final class RaftMember {
         }
     }
 
-    /** Takes a snapshot before the entry count asks for one, if the entries are large. */
+    /** Takes a snapshot once the entries are large. All voters do so together, which would delay the commits of a burst. */
     void compactLog() {
-        if (local.getStore().needsCompaction(local.getSnapshotInterval().minBytes())) {
+        long commitIndex = getState().commitIndex();
+        boolean burst = commitIndex - previousCommitIndex > MAX_IDLE_ENTRY_COUNT;
+        previousCommitIndex = commitIndex;
+        if (local.getStore().needsCompaction(local.getSnapshotInterval().minBytes(), burst ? 2 : 1)) {
             var _ = node.takeSnapshot();
         }
     }

@@ -35,6 +35,12 @@ final class LedgerReplica implements Replica {
     /** Bounds the work that a failover or an acknowledgement can wait for. */
     private static final int MAX_DEFERRED_BYTES = 128 << 10;
 
+    /** All followers apply the same entries at the same time, so a commit would wait for a whole batch. */
+    private static final int SLICE_BYTES = 8 << 10;
+
+    /** Lets the event loop read its sockets between two slices. */
+    private static final long SLICE_INTERVAL = Timing.fromMillis(1);
+
     private record DeferredEntry(ByteString bytes, OptionalLong appendedNanos) {}
 
     private final Site site;
@@ -45,6 +51,7 @@ final class LedgerReplica implements Replica {
     private final Queue<DeferredEntry> deferredEntries = new ArrayDeque<>();
     private final IdentityHashMap<ByteString, List<LedgerRecord>> ownRecordsByEntry = new IdentityHashMap<>();
     private int deferredBytes;
+    private boolean slicing;
     private boolean leading;
     private Ledger ledger;
     /** When the installed snapshot was taken. Entries from a disk come with it, so they are no younger. */
@@ -114,27 +121,50 @@ final class LedgerReplica implements Replica {
             return;
         }
         if (deferredEntries.isEmpty()) {
-            loop.schedule(FOLLOWER_APPLY_DELAY, this::applyDeferredEntries);
+            loop.schedule(FOLLOWER_APPLY_DELAY, this::startSlices);
         }
         deferredEntries.add(new DeferredEntry(entry, appendedNanos));
         deferredBytes += entry.size();
-        if (deferredBytes > MAX_DEFERRED_BYTES) {
-            applyDeferredEntries();
+        applyDeferredEntries(MAX_DEFERRED_BYTES);
+        if (deferredBytes > MAX_DEFERRED_BYTES / 2 && !slicing) {
+            slicing = true;
+            loop.schedule(SLICE_INTERVAL, this::applySlice);
         }
         throwIfFailed();
     }
 
+    private void startSlices() {
+        if (!slicing) {
+            applySlice();
+        }
+    }
+
+    private void applySlice() {
+        applyDeferredEntries(deferredBytes - SLICE_BYTES);
+        slicing = !deferredEntries.isEmpty();
+        if (slicing) {
+            loop.schedule(SLICE_INTERVAL, this::applySlice);
+        }
+    }
+
     private void applyDeferredEntries() {
+        applyDeferredEntries(-1);
+    }
+
+    private void applyDeferredEntries(int maxRemainingBytes) {
         try {
-            while (failure == null && !deferredEntries.isEmpty()) {
+            while (failure == null && !deferredEntries.isEmpty() && deferredBytes > maxRemainingBytes) {
                 DeferredEntry entry = deferredEntries.remove();
+                deferredBytes -= entry.bytes().size();
                 applyRecords(entry.bytes(), entry.appendedNanos());
             }
         } catch (RuntimeException e) {
             failure = describeFailure("an entry", e);
         }
-        deferredEntries.clear();
-        deferredBytes = 0;
+        if (failure != null) {
+            deferredEntries.clear();
+            deferredBytes = 0;
+        }
     }
 
     private void applyRecords(ByteString entry, OptionalLong appendedNanos) {

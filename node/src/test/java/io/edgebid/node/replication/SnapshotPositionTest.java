@@ -11,7 +11,9 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class SnapshotPositionTest {
     /** MicroRaft keeps a tenth as many entries before a snapshot. */
@@ -47,6 +49,39 @@ class SnapshotPositionTest {
 
         site.runFor(2000);
         site.commitEntries(1, 0);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"60, 0", "110, 1"})
+    void snapshotWaitsForTheEndOfABurstUntilTheLogIsTwiceAsLong(int entryCount, int expectedSnapshotCount) {
+        SimulatedSite busySite = new SimulatedSite(1, 3, new SnapshotInterval(1000, MIN_SNAPSHOT_BYTES));
+        SimulatedNode leader = busySite.awaitLeader();
+
+        for (int index = 0; index < entryCount; index++) {
+            busySite.commitEntries(1, MIN_SNAPSHOT_BYTES / 45);
+            busySite.runFor(15);
+        }
+        assertThat(leader.replica.snapshotCount).isEqualTo(expectedSnapshotCount);
+        busySite.runFor(500);
+
+        assertThat(leader.replica.snapshotCount).isOne();
+    }
+
+    /** The log keeps 1,638 entries before a snapshot, but only 16 of these. */
+    @ParameterizedTest
+    @ValueSource(ints = {10, 16, 17, 18, 30})
+    void catchesUpAFollowerThatLacksLargeEntries(int entryCount) {
+        SimulatedSite largeSite = new SimulatedSite(1, 3, SnapshotInterval.DEFAULT);
+        largeSite.commitEntries(20, SiteLog.MAX_ENTRY_BYTES - 16);
+        largeSite.runFor(1000);
+        SimulatedNode follower = largeSite.listFollowers().getFirst();
+        largeSite.isolateNode(follower.index);
+        largeSite.commitEntries(entryCount, SiteLog.MAX_ENTRY_BYTES - 16);
+        largeSite.runFor(1000);
+
+        largeSite.blockedLinks.clear();
+
+        largeSite.runUntil(2000, () -> follower.replica.entryCount == 20 + entryCount);
     }
 
     @Test

@@ -11,6 +11,7 @@ import io.edgebid.core.model.Site;
 import io.edgebid.core.proto.LedgerBatch;
 import io.edgebid.core.proto.LedgerRecord;
 import io.edgebid.core.proto.Reservation;
+import io.edgebid.core.proto.StoredOutcome;
 import io.edgebid.core.proto.TaskRecord;
 import io.edgebid.core.proto.TaskSpec;
 import io.edgebid.core.proto.WorkerRecord;
@@ -21,6 +22,7 @@ import java.util.List;
 import java.util.OptionalLong;
 import java.util.stream.Stream;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -83,6 +85,28 @@ class LedgerReplicaTest {
     @MethodSource("listInapplicableSnapshots")
     void rejectsASnapshot(ByteString snapshot) {
         assertRejected(replica.decodeSnapshot(snapshot, 0)::run);
+
+        assertUnusableUntilNextSnapshot();
+    }
+
+    @Test
+    void followerAppliesABacklogInSlices() {
+        for (int index = 0; index < 100; index++) {
+            StoredOutcome.Builder outcome = StoredOutcome.newBuilder()
+                    .setIdempotencyKey("key-" + index)
+                    .setReply(ByteString.copyFrom(new byte[1000]));
+            replica.applyEntry(
+                    LedgerBatch.newBuilder()
+                            .addRecords(LedgerRecord.newBuilder().setPutOutcome(outcome))
+                            .build()
+                            .toByteString(),
+                    OptionalLong.of(0));
+        }
+        replica.applyEntry(TRUNCATED, OptionalLong.of(0));
+
+        loop.advanceMillis(5);
+        replica.applyEntry(ByteString.EMPTY, OptionalLong.of(0));
+        loop.advanceMillis(15);
 
         assertUnusableUntilNextSnapshot();
     }
