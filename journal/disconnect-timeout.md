@@ -27,7 +27,22 @@ That leaves two parties that can forget a long grant:
 - **A restored origin,** whose backup may predate the setting. Every site's ledger has the highest value of any site in its directory, and lowers it only after ten minutes. Replies to the restored site carry it.
   If that site reaches no other, it relies on its own files, as it does for the list of sites.
 
-The value belongs to a site. One for each task would need a lease id for each value, since an origin ends all of a host's tasks with one revocation. That is the next step.
+## A timeout for each task
+
+An origin ends all of a host's tasks with one revocation, and only a revocation stops the witnesses from renewing.
+
+| Option | Verdict |
+|---|---|
+| Revoke after the longest timeout among the host's tasks | One task would delay the recovery of all others there |
+| A generation for each value | Witnesses store one revoked id for a pair of sites, and every table of leases has the host as its key |
+| Only for `return` tasks, which no witness renews | A chat with a long context has the most to gain |
+| **A task lease for each value, which can outlast its generation** | Chosen |
+
+The generation is revoked when the site's own timeout is over, which ends its other tasks and all grants of the witnesses. A task lease then ends with the origin's last grant.
+If the host asks before that, the origin opens the next generation with the same task leases, and nothing restarts. After a restore it never does, since lost entries may have ended them.
+
+The revocation is why a task can only lengthen its site's timeout. A restored origin cannot know what its forgotten tasks had set, so the directory bounds that, with `max_disconnect_timeout_s`.
+Hosts never get the field, so one of release 0.5.0 takes such a task, under the usual lease.
 
 ## Witnesses
 

@@ -108,8 +108,28 @@ All 2,959 acknowledged submissions and their cancels were there. The site served
 | The leader's rack does | The same | No `unknown`, the slowest in 1,206 ms. Its 20 tasks ran again within 3.7 s, and no other stopped |
 | A power cut; two voters do not boot, and a third has an old log | The same, and the repair restarted 22 healthy tasks at other sites | It served 0.9 s after its nodes listened. No `continue` task at another site stopped |
 
+## Shutdowns that would end the quorum
+
+SIGTERM to three of six voters stopped a site of ten, since a voter was replaced only 5 s after its exit. Each replication message now says whether its sender shuts down.
+
+| Option | Verdict |
+|---|---|
+| Replace every voter that gets SIGTERM | A rolling restart would copy the ledger six times, and move each voter's connections to other sites |
+| **Replace them only while those that stay are no quorum, and enough standbys stay** | Chosen. A shutdown of the whole site changes nothing |
+
+A silent voter goes before one that shuts down, since each change needs four live voters. The leader lets no voter exit while the nodes that stay could be a quorum and are not yet.
+If the replacement takes over 1.2 s, the site stops its tasks in order, as it does without standbys.
+
+## A dead machine in a site of six
+
+A plan for six needs all six, and cannot be withdrawn, so such a site kept three voters. It now grows to five after 5 s, and to six when the machine returns.
+Without the wait, a forced recovery would resize twice, since the standbys' statuses arrive one by one.
+
+## Connections
+
+A city of 120 sites has 7,140 pairs, each with 11 connections, against 9 with three voters. With about 39,000 within sites that is the 117,705 of the [full-size run](full-size-runs.md), 14% more than with three.
+That cannot explain a start that took twice as long, so we left them.
+
 ## Open
 
-- A voter that gets SIGTERM is replaced only after it has exited. Stopping three of six at once therefore stops the site, although standbys could take over first.
-- A site of exactly six with a dead machine does not grow from three voters, since a plan needs all of its nodes. It could grow to five.
 - `CommitteeRetirement` and `committee.proto` can go once release 0.5.0 is no longer a peer.
