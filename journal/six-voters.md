@@ -120,6 +120,8 @@ SIGTERM to three of six voters stopped a site of ten, since a voter was replaced
 A silent voter goes before one that shuts down, since each change needs four live voters. The leader lets no voter exit while the nodes that stay could be a quorum and are not yet.
 If the replacement takes over 1.2 s, the site stops its tasks in order, as it does without standbys.
 
+We first did the same for three voters. A site of four that was stopped one node after another then made its standby a voter, and did not start again without it.
+
 ## A dead machine in a site of six
 
 A plan for six needs all six, and cannot be withdrawn, so such a site kept three voters. It now grows to five after 5 s, and to six when the machine returns.

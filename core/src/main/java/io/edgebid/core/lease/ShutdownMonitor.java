@@ -107,11 +107,17 @@ public final class ShutdownMonitor {
     /** Returns whether the nodes that stay could commit without those that shut down, and have yet to become voters or to show it. */
     public boolean isRemainingQuorumUnconfirmed() {
         return isAnyLeaving()
+                && (!isShutdownEndingQuorum() || canStandbysKeepQuorum())
+                && !isQuorumStaying(node -> progress.hasStoredEntriesUntil(node, releaseNanos));
+    }
+
+    /** A group of three replaces no voter for a shutdown. */
+    private boolean canStandbysKeepQuorum() {
+        return quorum.getCommitQuorum() > 2
                 && sessionsByNode.keySet().stream()
                                 .filter(node -> isStaying(node) && !progress.isStalled(node))
                                 .count()
-                        >= quorum.getCommitQuorum()
-                && !isQuorumStaying(node -> progress.hasStoredEntriesUntil(node, releaseNanos));
+                        >= quorum.getCommitQuorum();
     }
 
     private boolean isQuorumStaying(Predicate<Integer> canCommit) {

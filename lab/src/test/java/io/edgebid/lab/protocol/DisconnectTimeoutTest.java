@@ -229,7 +229,8 @@ class DisconnectTimeoutTest extends AbstractRepairTest {
         SubmitTask.Builder submission =
                 SubmitTask.newBuilder().setSpec(createTask(TASK).setDisconnectTimeoutS(timeoutS));
 
-        assertThat(city.awaitReply(city.startRequest(ORIGIN, ClientRequest.newBuilder().setSubmit(submission)))
+        assertThat(city.awaitReply(city.startRequest(
+                                ORIGIN, ClientRequest.newBuilder().setSubmit(submission)))
                         .getError()
                         .getDetail())
                 .contains("disconnect_timeout_s must be from 5.0 to 10.0", "max_disconnect_timeout_s");

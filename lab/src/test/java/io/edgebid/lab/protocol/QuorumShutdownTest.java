@@ -178,9 +178,7 @@ class QuorumShutdownTest extends AbstractCheckpointTest {
         "7, 0, 3, false, 100",
         "10, 0, 5, true, 0",
         "10, 2, 1, false, 0",
-        "10, 1, 2, false, 0",
-        "4, 0, 2, true, 0",
-        "4, 0, 2, false, 0"
+        "10, 1, 2, false, 0"
     })
     void standbysReplaceVotersBeforeTheirExitEndsTheQuorum(
             int nodeCount, int deadCount, int leavingCount, boolean withLeader, int gapMillis) {

@@ -30,7 +30,10 @@ class StalledSyncTest extends AbstractCheckpointTest {
 
     @Test
     void stallDuringASnapshotStopsNoTask() {
-        city = CityFixture.builder().setSnapshotEntryCount(SNAPSHOT_ENTRY_COUNT).addSite(ORIGIN, 3, 1).startCity();
+        city = CityFixture.builder()
+                .setSnapshotEntryCount(SNAPSHOT_ENTRY_COUNT)
+                .addSite(ORIGIN, 3, 1)
+                .startCity();
         SimulatedNode follower = findFollower();
         startTaskAndStall(follower, 1);
 
@@ -44,7 +47,10 @@ class StalledSyncTest extends AbstractCheckpointTest {
     /** The followers commit without the leader's disk, so its snapshot falls due before it has handed over. */
     @Test
     void leadersStallBeforeASnapshotStopsNoTask() {
-        city = CityFixture.builder().setSnapshotEntryCount(SNAPSHOT_ENTRY_COUNT).addSite(ORIGIN, 3, 1).startCity();
+        city = CityFixture.builder()
+                .setSnapshotEntryCount(SNAPSHOT_ENTRY_COUNT)
+                .addSite(ORIGIN, 3, 1)
+                .startCity();
         SimulatedNode leader = city.getLeader(ORIGIN);
         city.submitPinnedTask(ORIGIN, createTask(TASK), leader.getId().index());
         List<String> ids = createIds("other", SNAPSHOT_ENTRY_COUNT + 50);

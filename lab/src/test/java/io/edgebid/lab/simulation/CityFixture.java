@@ -431,7 +431,9 @@ public final class CityFixture {
             City city = new City("test", sites, List.copyOf(linksByPair.values()));
             return new CityFixture(
                     new SimulatedCity(
-                            city, new SimulationSettings(seed, City.PROCESS_PER_MACHINE, policy, snapshotInterval), hasStateStore),
+                            city,
+                            new SimulationSettings(seed, City.PROCESS_PER_MACHINE, policy, snapshotInterval),
+                            hasStateStore),
                     ledgerFormatsBySite);
         }
     }

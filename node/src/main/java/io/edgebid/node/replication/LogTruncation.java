@@ -44,7 +44,9 @@ final class LogTruncation {
         ArrayRingbuffer<?> entries = (ArrayRingbuffer<?>) RING_BUFFER.get(log);
         entries.setHeadSequence(Math.max(entries.headSequence(), previousHeadSequence));
         long firstSequence = log.snapshotIndex();
-        for (long byteCount = 0; firstSequence > entries.headSequence() && byteCount < MAX_RETAINED_BYTES; firstSequence--) {
+        for (long byteCount = 0;
+                firstSequence > entries.headSequence() && byteCount < MAX_RETAINED_BYTES;
+                firstSequence--) {
             if (log.getLogEntry(firstSequence).getOperation() instanceof Operation.Data data) {
                 byteCount += data.bytes().size();
             }

@@ -233,6 +233,11 @@ final class VoterReplacement {
 
     /** Returns how many voters a quorum will lack once those that shut down have exited. */
     private long countLackingVoters() {
+        if (size == GroupSize.THREE) {
+            // Its recovery needs every voter, so a site that stops one node after another would then need its standby
+            // too.
+            return 0;
+        }
         long stayingCount =
                 leader.listOtherVoters().stream().filter(this::isStaying).count() + (local.isLeaving() ? 0 : 1);
         return leader.getQuorum() - stayingCount;
