@@ -86,9 +86,11 @@ final class AppendPipeline {
             request.querySequence = packet.getQuerySequence();
             request.sentNanos = nowNanos;
             request.complete = request.lastIndex == node.state().log().lastLogOrSnapshotIndex();
-        } else if (packet.getType() == RaftPacket.Type.APPEND_REQUEST
-                && findRequest(recipient) instanceof SentRequest request) {
-            request.heartbeatNanos = nowNanos;
+        } else if (packet.getType() == RaftPacket.Type.APPEND_REQUEST) {
+            SentRequest request = findRequest(recipient);
+            if (request != null) {
+                request.heartbeatNanos = nowNanos;
+            }
         }
     }
 
