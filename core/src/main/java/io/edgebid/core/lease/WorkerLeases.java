@@ -13,6 +13,7 @@ import io.edgebid.core.proto.TaskSpec;
 import io.edgebid.core.proto.WorkerRecord;
 import io.edgebid.core.proto.WorkerReport;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -34,6 +35,7 @@ public final class WorkerLeases {
 
     private final SiteLeaseHolder siteLeases;
     private final Map<Integer, WorkerSession> sessionsByNode = new LinkedHashMap<>();
+    private final BitSet nodesWithoutStateStore = new BitSet();
     private final List<WorkerSession> sessionsByMachine = new ArrayList<>();
     private final CommitteeRetirement committees;
     private final WorkerCommands commands;
@@ -86,6 +88,7 @@ public final class WorkerLeases {
                 || context.getAge(session.reportReceiptNanos) > Timing.WORKER_LEASE) {
             capabilities.handleReport(session, report);
             session.recordReport(report, context.getNowNanos());
+            nodesWithoutStateStore.set(node, session.lacksStateStore);
             shutdowns.handleReport(session);
         }
         // A new incarnation waits for the lease of the previous one, whose process may only be paused.
@@ -210,20 +213,19 @@ public final class WorkerLeases {
 
     /** Returns whether the site can take a task whose state is in the state store, as far as its workers have reported. */
     public boolean hasStateStores() {
-        return context.getLedger().hasFormat(Formats.RELEASE_0_6)
-                && sessionsByNode.values().stream().noneMatch(session -> session.lacksStateStore);
+        return context.getLedger().hasFormat(Formats.RELEASE_0_6) && nodesWithoutStateStore.isEmpty();
     }
 
     public List<Integer> listNodesWithoutStateStore() {
-        return sessionsByNode.values().stream()
-                .filter(session -> session.lacksStateStore)
-                .map(session -> session.node)
-                .toList();
+        return nodesWithoutStateStore.stream().boxed().toList();
     }
 
     /** Takes what the previous leader knew, until those nodes report. */
     public void inheritNodesWithoutStateStore(List<Integer> nodes) {
-        sessionsByNode.forEach((node, session) -> session.lacksStateStore = nodes.contains(node));
+        sessionsByNode.forEach((node, session) -> {
+            session.lacksStateStore = nodes.contains(node);
+            nodesWithoutStateStore.set(node, session.lacksStateStore);
+        });
     }
 
     /** Returns whether the machine has had time to answer this leader and has not. */

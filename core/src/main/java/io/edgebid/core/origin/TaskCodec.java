@@ -233,7 +233,9 @@ record TaskCodec(LeaderContext context, SiteLeaseGrantor leases) {
     }
 
     private static boolean isSame(Allocation.Id id, Placement placement) {
-        return id.holdId() == placement.getHoldId() && id.equals(decodeId(placement));
+        return id.holdId() == placement.getHoldId()
+                && id.attemptId() == placement.getAttemptId()
+                && id.site().equals(placement.getSite());
     }
 
     private PendingMove decodePendingMove(PendingMoveRecord stored) {

@@ -29,6 +29,8 @@ public final class PeerTable {
     private final List<Peer> nearestCandidates = new ArrayList<>();
 
     private long queueingDelayNanos;
+    private long stateStoreScanNanos = Timing.NEVER;
+    private boolean stateStoreLacking;
     private long ownRadiusNanos;
     private long receiptNanos = Timing.NEVER;
     /** When this site last heard another after hearing none, although several had been asked. */
@@ -82,14 +84,13 @@ public final class PeerTable {
         return peer.getBaseReplyTimeout() + 2 * queueingDelayNanos;
     }
 
-    /** Returns whether no site to which a task could move is known to lack a state store. */
+    /** Returns whether no site to which a task could move was known to lack a state store, up to 5 ms ago. */
     public boolean hasStateStores() {
-        for (Peer peer : getCandidates()) {
-            if (peer.lacksStateStore()) {
-                return false;
-            }
+        if (context.getAge(stateStoreScanNanos) >= Timing.TIMER_RESOLUTION) {
+            stateStoreScanNanos = context.getNowNanos();
+            stateStoreLacking = candidates.stream().anyMatch(Peer::lacksStateStore);
         }
-        return true;
+        return !stateStoreLacking;
     }
 
     public boolean isSilent(Peer peer) {
