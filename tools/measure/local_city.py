@@ -28,7 +28,7 @@ class City:
         connection.request(method, path, body and json.dumps(body), {"Authorization": "Bearer " + self.manifest["token"]})
         return json.load(connection.getresponse())
 
-    def submit_tasks(self, site: str, ids: list[str], **fields: str) -> None:
+    def submit_tasks(self, site: str, ids: list[str], **fields: object) -> None:
         task = {"kind": "camera", "model": "quick", "accelerator_slots": 1, "memory_mib": 64, "uplink_mbps": 1, "latency_limit_ms": 100}
         with ThreadPoolExecutor(8) as pool:
             for answer in pool.map(lambda id: self.send_request(site, "POST", "/v1/tasks", {**task, "id": id, **fields}), ids):

@@ -42,13 +42,13 @@ def check_delayed_answer(checker, decision):
 
 
 def count_waiting_launches(checker, decision):
-    """Returns how many other tasks had room on the winner's machine during the request, and were not ready there throughout it."""
+    """Returns how many other tasks had room on the winner's machine during the request, and were not known to be ready there throughout it."""
     answer, sent_us, answered_us = decision["answer"], decision["sent_us"], decision["answered_us"]
     lines = [line for line in checker.record.ledgers[answer["site"]] if line["machine"] == answer["machine"] and line["task"] != decision["task"]]
     released_ids = {line["id"] for line in lines if line["event"] == "release" and line["time_us"] < sent_us}
     task_ids = {line["task"] for line in lines if line["id"] not in released_ids and line["time_us"] <= answered_us}
-    return sum(not any((run.site, run.machine) == (answer["site"], answer["machine"]) and run.ready_us <= sent_us and answered_us <= run.end_us
-                       for run in checker.executions[task_id]) for task_id in task_ids)
+    return sum(not any((run.site, run.machine) == (answer["site"], answer["machine"]) and run.ready_us + EVENT_DELAY_US <= sent_us
+                       and answered_us <= run.end_us for run in checker.executions[task_id]) for task_id in task_ids)
 
 
 def find_source(checker, decision):

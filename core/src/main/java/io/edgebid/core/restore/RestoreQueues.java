@@ -28,10 +28,10 @@ import org.jspecify.annotations.Nullable;
  */
 public final class RestoreQueues {
     /**
-     * For a chat that has reported no cost, such as a submission: about 1,500 tokens on a large accelerator. It spreads such
-     * chats over the devices, and no bid or deadline counts it.
+     * For a chat that has reported no cost, such as a submission: about 1,500 tokens on a large accelerator. Also for a
+     * command's launch. It spreads such tasks over the devices and machines, and no bid or deadline counts it.
      */
-    private static final long ASSUMED_CHAT_RESTORE = Timing.fromMillis(100);
+    private static final long ASSUMED_COST = Timing.fromMillis(100);
 
     /** Other sites are steered away from a device with a longer queue. The rest of a shed's deadline absorbs stale reports. */
     private static final long MAX_WARM_QUEUE = Timing.fromMillis(2000);
@@ -53,6 +53,8 @@ public final class RestoreQueues {
         final List<Turn> turns = new ArrayList<>();
 
         long prunedNanos = Timing.NEVER;
+        int readyCount;
+        long countedNanos = Timing.NEVER;
     }
 
     private final LeaderContext context;
@@ -105,21 +107,27 @@ public final class RestoreQueues {
                         .filter(Turn::reported)
                         .toList();
         return new Readiness(
-                loadNanos > 0 || requiresRestore(machine, spec) || hasLaunchQueue(machine),
+                loadNanos > 0 || requiresRestore(machine, spec) || countWaitingLaunches(machine, spec) > 0,
                 loadNanos,
                 computeQueueNanos(earlierTurns, deviceIds, loadNanos),
                 restoreNanos);
     }
 
-    /** Returns whether another task's restore on some device of the machine could delay this one. */
+    /** Returns whether another task's launch, or its restore on some device of the machine, could delay this one. */
     public boolean hasQueue(int machine, TaskSpec spec) {
-        return !listTurns(machine).isEmpty() && requiresRestore(machine, spec);
+        return (!listTurns(machine).isEmpty() && requiresRestore(machine, spec))
+                || countWaitingLaunches(machine, spec) > 0;
     }
 
     /** Returns how long a further task would wait for its model and then for its turn on these devices. */
     public long estimateWaitNanos(int machine, List<String> deviceIds, TaskSpec spec) {
         long loadNanos = models.estimateLoadNanos(machine, deviceIds, spec);
-        return loadNanos + computeQueueNanos(listTurns(machine), deviceIds, loadNanos);
+        return loadNanos
+                + (requiresRestore(machine, spec)
+                        ? computeQueueNanos(listTurns(machine), deviceIds, loadNanos)
+                        : countWaitingLaunches(machine, spec)
+                                * ASSUMED_COST
+                                / capabilities.getLaunchConcurrency(machine));
     }
 
     /** Returns whether the devices' queue is so long that load reports should not offer them for such tasks. */
@@ -144,17 +152,25 @@ public final class RestoreQueues {
                         TransferQueues.estimateTransferNanos(context.getSite(), running.getCheckpoint()));
     }
 
-    /** Returns whether the machine has more tasks that are not ready, with its holds, than it launches at once. */
-    private boolean hasLaunchQueue(int machine) {
+    /**
+     * Returns how many more tasks the machine has that are not ready, with its holds, than it launches at once. Returns 0 unless
+     * the task is a one-task command.
+     */
+    private int countWaitingLaunches(int machine, TaskSpec spec) {
         int excessCount =
                 context.getLedger().getCapacity().getTaskCount(machine) - capabilities.getLaunchConcurrency(machine);
-        return excessCount > 0
-                && reservations.viewHostedOnMachine(machine).stream()
-                                .map(statusFinder)
-                                .filter(status ->
-                                        status != null && status.getPhase() == ExecutionPhase.EXECUTION_PHASE_READY)
-                                .count()
-                        < excessCount;
+        if (excessCount <= 0 || requiresRestore(machine, spec)) {
+            return 0;
+        }
+        Queue queue = queuesByMachine.computeIfAbsent(machine, _ -> new Queue());
+        if (context.getAge(queue.countedNanos) >= Timing.TIMER_RESOLUTION) {
+            queue.countedNanos = context.getNowNanos();
+            queue.readyCount = (int) reservations.viewHostedOnMachine(machine).stream()
+                    .map(statusFinder)
+                    .filter(status -> status != null && status.getPhase() == ExecutionPhase.EXECUTION_PHASE_READY)
+                    .count();
+        }
+        return Math.max(0, excessCount - queue.readyCount);
     }
 
     private boolean requiresRestore(int machine, TaskSpec spec) {
@@ -171,7 +187,7 @@ public final class RestoreQueues {
         Queue queue = queuesByMachine.computeIfAbsent(reservation.getMachine(), _ -> new Queue());
         List<String> deviceIds = List.copyOf(reservation.getDeviceIdsList());
         boolean reported = reservation.getRestoreMs() > 0;
-        long costNanos = reported ? Timing.fromMillis(reservation.getRestoreMs()) : ASSUMED_CHAT_RESTORE;
+        long costNanos = reported ? Timing.fromMillis(reservation.getRestoreMs()) : ASSUMED_COST;
         long readyNanos = loadNanos + computeQueueNanos(queue.turns, deviceIds, loadNanos) + costNanos;
         long nowNanos = context.getNowNanos();
         queue.turns.add(new Turn(

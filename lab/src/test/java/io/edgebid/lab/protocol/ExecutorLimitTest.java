@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.edgebid.core.model.Timing;
 import io.edgebid.core.proto.Answer;
 import io.edgebid.core.proto.CandidateView;
+import io.edgebid.core.proto.ClientReply;
 import io.edgebid.core.proto.ClientRequest;
 import io.edgebid.core.proto.ExecutionPhase;
 import io.edgebid.core.proto.Frame;
@@ -24,6 +25,9 @@ import io.edgebid.lab.simulation.Transmission;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -97,6 +101,26 @@ class ExecutorLimitTest extends AbstractProtocolTest {
             city.runUntil(() -> readyExecutionIds.size() == expectedCount, 20_000);
             city.runUntil(() -> isReadyAtHost(id), 20);
         }
+    }
+
+    @Test
+    void burstOfCommandsIsSpreadOverTheLaunchQueuesOfASite() {
+        city = CityFixture.builder().addSite(ORIGIN, 3, 32).startCity();
+        for (SimulatedNode node : city.listNodes(ORIGIN)) {
+            node.getProcessModel().setRunsProcesses(true);
+            node.getProcessModel().setLaunchConcurrency(2);
+        }
+        city.advanceMillis(3000);
+
+        List<CompletableFuture<ClientReply>> replies = IntStream.range(0, 30)
+                .mapToObj(index -> city.startSubmit(ORIGIN, createTask("command-" + index)))
+                .toList();
+
+        assertThat(replies.stream()
+                        .collect(Collectors.groupingBy(
+                                reply -> city.awaitAnswer(reply).getMachine(), Collectors.counting())))
+                .hasSize(3)
+                .allSatisfy((_, count) -> assertThat(count).isBetween(7L, 13L));
     }
 
     private boolean isReadyAtHost(String id) {
