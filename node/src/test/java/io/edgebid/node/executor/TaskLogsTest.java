@@ -2,7 +2,12 @@ package io.edgebid.node.executor;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.edgebid.core.proto.Assignment;
 import io.edgebid.core.proto.LogLine;
+import io.edgebid.node.executor.control.ProcessOutput;
+import io.edgebid.node.executor.control.SecretReferences;
+import io.edgebid.node.executor.control.TaskLogs;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -50,6 +55,23 @@ class TaskLogsTest extends ModelServerFixture {
 
         assertThat(readTexts("", first.getTaskId())).containsExactly("opening log a");
         assertThat(readTexts("", second.getTaskId())).containsExactly("opening log b");
+    }
+
+    @Test
+    void taskOfAServerGetsTheLinesThatItsLastReportHasOvertaken() {
+        TaskLogs logs = new TaskLogs();
+        ProcessOutput output = new ProcessOutput(new SecretReferences(null), _ -> {});
+        Assignment assignment = createAssignment("", "").build();
+        List<Runnable> timers = new ArrayList<>();
+
+        logs.openEntry(assignment, output).closeLater(timers::add);
+        output.logLine("its traceback");
+        timers.forEach(Runnable::run);
+        output.logLine("a later line");
+
+        assertThat(logs.readLines("", assignment.getSpec().getId()).getLinesList())
+                .extracting(LogLine::getText)
+                .containsExactly("its traceback");
     }
 
     private List<String> readTexts(String origin, String taskId) {

@@ -10,6 +10,8 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedSet;
+import java.util.Set;
+import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
 /** Keeps the output of a node's executions for {@code edgebid logs}, in memory and after their end too. Callable from any thread. */
@@ -21,12 +23,17 @@ public final class TaskLogs {
 
     private final Map<TaskKey, List<Entry>> entriesByTask = new HashMap<>();
     private final SequencedSet<Entry> endedEntries = new LinkedHashSet<>();
+    private final Set<Entry> endingEntries = new LinkedHashSet<>();
     private long endedSize;
 
     private record TaskKey(String origin, String taskId) {}
 
     /** The task gets what {@code output} has from now on. In a model server, that includes the lines about other tasks. */
     public synchronized Entry openEntry(Assignment assignment, ProcessOutput output) {
+        endingEntries.stream()
+                .filter(ending -> output.getRecentLines().equals(ending.source))
+                .toList()
+                .forEach(Entry::close);
         Entry entry = new Entry(assignment, output);
         entriesByTask.computeIfAbsent(entry.key, _ -> new ArrayList<>()).add(entry);
         return entry;
@@ -92,12 +99,26 @@ public final class TaskLogs {
             fencingToken = newToken;
         }
 
-        /** It may be called twice, but not concurrently. */
+        /**
+         * A server's report of a task's end can overtake its last lines about that task, which have another pipe. So the entry takes
+         * lines until {@code closer} runs its argument, or the server gets another task.
+         */
+        public void closeLater(Executor closer) {
+            synchronized (TaskLogs.this) {
+                endingEntries.add(this);
+            }
+            closer.execute(this::close);
+        }
+
+        /** It may be called twice. */
         public void close() {
-            if (source != null) {
-                finalLines = listLines();
-                source = null;
-                retainEntry(this);
+            synchronized (TaskLogs.this) {
+                endingEntries.remove(this);
+                if (source != null) {
+                    finalLines = listLines();
+                    source = null;
+                    retainEntry(this);
+                }
             }
         }
 

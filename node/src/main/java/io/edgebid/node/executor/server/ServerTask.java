@@ -32,6 +32,7 @@ import io.edgebid.node.executor.resource.PendingReleases;
 import io.edgebid.node.executor.resource.ProcessLimits;
 import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -586,7 +587,7 @@ public final class ServerTask implements PreparedExecution, TaskExecutor.Executi
         releaseStagedState();
         context.monitor().removePort(port);
         if (log != null) {
-            log.close();
+            log.closeLater(CompletableFuture.delayedExecutor(1, TimeUnit.SECONDS));
         }
         if (server != null) {
             server.removeTask(this);
