@@ -43,4 +43,3 @@ The tests of containers pass as root and in a user namespace, on a kernel newer 
 - A file of weights in a layer is stored twice, packed and unpacked. An artifact is stored once.
 - Every machine that trusts a source fetches every model from it. A selector by device type would save disk.
 - An image's layers cannot be zstd, which Debian 12's `umoci` lacks.
-- `warm_models` must name a version.

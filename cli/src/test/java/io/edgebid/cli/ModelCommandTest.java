@@ -1,6 +1,7 @@
 package io.edgebid.cli;
 
 import static io.edgebid.cli.CommandProcesses.runInProcess;
+import static io.edgebid.cli.CommandProcesses.waitForValue;
 import static io.edgebid.cli.CommandProcesses.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -57,7 +58,7 @@ class ModelCommandTest {
             assertThat(applyModel(ExitCodes.INVALID_INPUT, "admin-client.json", first.replace("/team/", "/other/")))
                     .contains("trusted_sources");
             assertThat(applyModel(0, "admin-client.json", first))
-                    .containsPattern("harbor +detector +\\w{16} +yes +3 +0 +0");
+                    .containsPattern("harbor +detector +\\w{16} +yes +no +3 +0 +0");
             commands.runSiteCommand(0, "harbor", "apply " + fleet);
             waitUntil(
                     "it runs",
@@ -65,7 +66,7 @@ class ModelCommandTest {
 
             assertThat(applyModel(
                             ExitCodes.FAILURE, "admin-client.json", first.replaceFirst("\\w{64}", "0".repeat(64))))
-                    .contains("cannot fetch");
+                    .containsPattern("cannot fetch \\S+ skopeo failed: reading");
             applyModel(
                     0,
                     "admin-client.json",
@@ -85,8 +86,52 @@ class ModelCommandTest {
                             "detector",
                             "--dir",
                             directory + "/city/admin-client.json"))
-                    .contains("has tasks");
+                    .contains("has tasks, so nothing was deleted");
+            assertThat(runInProcess(
+                            ExitCodes.INVALID_INPUT,
+                            "model",
+                            "delete",
+                            "detecter",
+                            "--dir",
+                            directory + "/city/admin-client.json"))
+                    .contains("does not exist");
+
+            assertPausedNodeLosesItsContainer(commands);
         }
+    }
+
+    /** The site starts the task elsewhere only after the paused node's lease, so the kernel must have killed it by then. */
+    private static void assertPausedNodeLosesItsContainer(CommandProcesses commands) throws Exception {
+        List<ProcessHandle> nodes = commands.listNodeProcesses();
+        ProcessHandle container = waitForValue(
+                        "one container runs", () -> listContainers(nodes), list -> list.size() == 1)
+                .getFirst();
+        ProcessHandle node = nodes.stream()
+                .filter(candidate -> candidate.descendants().anyMatch(container::equals))
+                .findFirst()
+                .orElseThrow();
+
+        assertThat(new ProcessBuilder("sh", "-c", "kill -STOP " + node.pid())
+                        .start()
+                        .waitFor())
+                .isZero();
+
+        List<ProcessHandle> otherNodes =
+                nodes.stream().filter(other -> !other.equals(node)).toList();
+        waitUntil("another node runs it", () -> !listContainers(otherNodes).isEmpty());
+        assertThat(isContainer(container)).isFalse();
+    }
+
+    private static List<ProcessHandle> listContainers(List<ProcessHandle> nodes) {
+        return nodes.stream()
+                .flatMap(ProcessHandle::descendants)
+                .filter(ModelCommandTest::isContainer)
+                .toList();
+    }
+
+    /** A process that has been killed has no command line, even before it is reaped. */
+    private static boolean isContainer(ProcessHandle process) {
+        return process.info().commandLine().orElse("").endsWith("busybox 600");
     }
 
     private String applyModel(int expectedExitCode, String clientFile, String image) throws IOException {

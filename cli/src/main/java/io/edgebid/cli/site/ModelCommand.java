@@ -47,7 +47,7 @@ public final class ModelCommand {
     record CityModels(Map<String, List<ModelListing.Version>> sites, Map<String, String> failures) {
         String formatTable() {
             return TerminalText.formatTable(
-                    List.of("SITE", "MODEL", "VERSION", "CURRENT", "READY", "FETCHING", "FAILED", "ERROR"),
+                    List.of("SITE", "MODEL", "VERSION", "CURRENT", "IN_USE", "READY", "FETCHING", "FAILED", "ERROR"),
                     sites.entrySet().stream()
                             .flatMap(site -> site.getValue().stream()
                                     .map(model -> List.of(
@@ -55,6 +55,7 @@ public final class ModelCommand {
                                             model.name(),
                                             model.version(),
                                             model.current() ? "yes" : "no",
+                                            model.inUse() ? "yes" : "no",
                                             model.readyMachineCount(),
                                             model.fetchingMachineCount(),
                                             model.failedMachineCount(),
@@ -201,6 +202,27 @@ public final class ModelCommand {
 
         @Parameters(paramLabel = "NAME", description = "The model's name.")
         private String name;
+
+        /** A site without tasks would delete it, and then decline the tasks that the other sites still run. */
+        @Override
+        protected int runCommand(ClientTransport transport) throws IOException {
+            List<ModelListing.Version> versions = Concurrently.mapAll(
+                            siteOptions.listSites(),
+                            site -> new SiteClient(transport, site)
+                                    .listModels()
+                                    .join()
+                                    .models())
+                    .stream()
+                    .flatMap(List::stream)
+                    .filter(model -> model.name().equals(name))
+                    .toList();
+            if (versions.isEmpty() || versions.stream().anyMatch(ModelListing.Version::inUse)) {
+                printDiagnostic("model " + name + (versions.isEmpty() ? " does not exist" : " has tasks")
+                        + ", so nothing was deleted; see 'edgebid model list'");
+                return ExitCodes.INVALID_INPUT;
+            }
+            return super.runCommand(transport);
+        }
 
         @Override
         List<ModelListing.Version> callSite(SiteClient client) {

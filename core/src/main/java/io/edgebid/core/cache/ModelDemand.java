@@ -12,6 +12,7 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -32,6 +33,8 @@ public final class ModelDemand implements Prober.DemandExchange {
     /** A model is forgotten below the demand that half a task in one reply causes. */
     private static final double MIN_TASK_COUNT = 0.5 / PEER_SAMPLE_COUNT;
 
+    private final List<ModelHint> hints;
+    private final UnaryOperator<String> versionResolver;
     private final Map<String, Model> modelsByName = new LinkedHashMap<>();
     private int replyCount;
 
@@ -81,10 +84,20 @@ public final class ModelDemand implements Prober.DemandExchange {
         }
     }
 
-    ModelDemand(List<ModelHint> hints) {
+    /** {@code versionResolver} returns the current version of a hint's model. */
+    ModelDemand(List<ModelHint> hints, UnaryOperator<String> versionResolver) {
+        this.hints = hints;
+        this.versionResolver = versionResolver;
+        applyHints();
+    }
+
+    private void applyHints() {
         for (ModelHint hint : hints) {
-            modelsByName.computeIfAbsent(hint.model(), _ -> new Model(hint.toModelSpec())).hintedCount =
-                    hint.taskCount();
+            Model model = modelsByName.computeIfAbsent(
+                    versionResolver.apply(hint.model()),
+                    name -> new Model(
+                            hint.toModelSpec().toBuilder().setModel(name).build()));
+            model.hintedCount = hint.taskCount();
         }
     }
 
@@ -147,9 +160,11 @@ public final class ModelDemand implements Prober.DemandExchange {
     void update(Stream<TaskSpec> hosted, long elapsedNanos) {
         double decay = StrictMath.exp((double) -elapsedNanos / REQUEST_LIFETIME);
         for (Model model : modelsByName.values()) {
+            model.hintedCount = 0;
             model.hostedCount = 0;
             model.requestCount *= decay;
         }
+        applyHints();
         hosted.forEach(spec -> {
             Model model = trackModel(spec);
             if (model != null) {

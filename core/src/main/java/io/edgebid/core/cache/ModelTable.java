@@ -5,6 +5,7 @@ import io.edgebid.core.lease.WorkerLeases;
 import io.edgebid.core.ledger.Capacity;
 import io.edgebid.core.ledger.DeviceUsage;
 import io.edgebid.core.model.DeviceNeeds;
+import io.edgebid.core.model.ModelVersions;
 import io.edgebid.core.model.Resources;
 import io.edgebid.core.model.Timing;
 import io.edgebid.core.model.WarmCapacity;
@@ -61,7 +62,9 @@ public final class ModelTable {
         this.context = context;
         this.workers = workers;
         this.capacity = context.getLedger().getCapacity();
-        this.demand = new ModelDemand(context.getSite().policy().listWarmModels());
+        this.demand = new ModelDemand(
+                context.getSite().policy().listWarmModels(),
+                model -> ModelVersions.resolveModel(context.getLedger().viewModelVersions(), model));
         context.getSite().machines().forEach(_ -> machines.add(new MachineState()));
     }
 

@@ -33,14 +33,8 @@ record ModelRegistry(LeaderContext context, WorkerLeases workers) {
 
     private static final Comparator<ModelVersion> BY_AGE = Comparator.comparingLong(ModelVersion::getSequenceNumber);
 
-    /** Returns the id of the name's current version, or else {@code model}. */
     String resolveModel(String model) {
-        return context.getLedger().viewModelVersions().isEmpty()
-                ? model
-                : listVersions(model).stream()
-                        .max(Comparator.comparing(ModelVersion::getFetched).thenComparing(BY_AGE))
-                        .map(ModelVersion::getId)
-                        .orElse(model);
+        return ModelVersions.resolveModel(context.getLedger().viewModelVersions(), model);
     }
 
     ClientReply putVersion(ModelVersion version) {
@@ -99,7 +93,7 @@ record ModelRegistry(LeaderContext context, WorkerLeases workers) {
         }
         for (ModelVersion version : versions) {
             if (!version.getFetched()) {
-                ModelVersionView view = describeVersion(version);
+                ModelVersionView.Builder view = describeVersion(version);
                 if (view.getReadyMachineCount() > 0 && view.getFetchingMachineCount() == 0) {
                     context.write(LedgerRecord.newBuilder()
                             .setPutModelVersion(version.toBuilder().setFetched(true)));
@@ -163,14 +157,18 @@ record ModelRegistry(LeaderContext context, WorkerLeases workers) {
     }
 
     private ClientReply describeVersions(List<ModelVersion> versions) {
+        Set<String> usedIds = versions.isEmpty() ? Set.of() : collectUsedIds();
         return ClientReply.newBuilder()
                 .setModelVersions(ModelVersionList.newBuilder()
-                        .addAllVersions(
-                                versions.stream().map(this::describeVersion).toList()))
+                        .addAllVersions(versions.stream()
+                                .map(version -> describeVersion(version)
+                                        .setInUse(usedIds.contains(version.getId()))
+                                        .build())
+                                .toList()))
                 .build();
     }
 
-    private ModelVersionView describeVersion(ModelVersion version) {
+    private ModelVersionView.Builder describeVersion(ModelVersion version) {
         String id = version.getId();
         WorkerCapabilities machines = workers.getCapabilities();
         ModelVersionView.Builder view = ModelVersionView.newBuilder()
@@ -193,6 +191,6 @@ record ModelRegistry(LeaderContext context, WorkerLeases workers) {
                         .setFetchError("machine " + machine + ": " + error);
             }
         }
-        return view.build();
+        return view;
     }
 }

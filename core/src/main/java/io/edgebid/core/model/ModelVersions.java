@@ -2,6 +2,7 @@ package io.edgebid.core.model;
 
 import io.edgebid.core.proto.ModelVersion;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 
@@ -20,6 +21,19 @@ public final class ModelVersions {
 
     public static String getName(String id) {
         return id.substring(0, Math.max(0, id.lastIndexOf('@')));
+    }
+
+    /** Returns the id of the name's current version, or else {@code model}. */
+    public static String resolveModel(Collection<ModelVersion> versions, String model) {
+        return versions.isEmpty()
+                ? model
+                : versions.stream()
+                        .filter(version -> version.getId().startsWith(model)
+                                && getName(version.getId()).equals(model))
+                        .max(Comparator.comparing(ModelVersion::getFetched)
+                                .thenComparingLong(ModelVersion::getSequenceNumber))
+                        .map(ModelVersion::getId)
+                        .orElse(model);
     }
 
     /** Only the ids count, since each is a digest of its definition. */

@@ -12,7 +12,20 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class ModelDemandTest {
-    private final ModelDemand demand = new ModelDemand(List.of(new ModelHint("hinted", null, 1, 1024, 3)));
+    private String versionSuffix = "";
+    private final ModelDemand demand =
+            new ModelDemand(List.of(new ModelHint("hinted", null, 1, 1024, 3)), this::resolveVersion);
+
+    @Test
+    void hintFollowsTheCurrentVersionOfItsModel() {
+        for (String suffix : List.of("@1", "@2")) {
+            versionSuffix = suffix;
+            demand.update(Stream.empty(), 0);
+
+            assertThat(listNames()).containsExactly("hinted" + suffix);
+            assertThat(demand.describeDemand().getFirst().getTaskCount()).isEqualTo(3);
+        }
+    }
 
     @Test
     void forgetsOldRequestsButNeitherHintsNorRunningTasks() {
@@ -52,6 +65,10 @@ class ModelDemandTest {
                 .hasSize(Models.MAX_SHARED_COUNT)
                 .extracting(count -> count.getModel().getModel())
                 .startsWith("popular", "hinted");
+    }
+
+    private String resolveVersion(String name) {
+        return name + versionSuffix;
     }
 
     private List<String> listNames() {

@@ -17,7 +17,8 @@ public record ImageReference(String registry, String repository, String sha256) 
                 || text.contains("..")
                 || text.contains("//")) {
             throw new IllegalArgumentException(
-                    "image must be REGISTRY/REPOSITORY@sha256:DIGEST, with 64 hexadecimal digits, got " + text);
+                    "image must be REGISTRY/REPOSITORY@sha256:DIGEST, with 64 hexadecimal digits, got " + text
+                            + "; 'skopeo inspect docker://IMAGE' shows the digest of a tag");
         }
         return new ImageReference(match.group(1), match.group(2), match.group(3));
     }

@@ -51,6 +51,7 @@ public final class ModelRoutes {
                         ModelVersions.getName(view.getId()),
                         view.getId().substring(view.getId().lastIndexOf('@') + 1),
                         view.getCurrent(),
+                        view.getInUse(),
                         view.getReadyMachineCount(),
                         view.getFetchingMachineCount(),
                         view.getFailedMachineCount(),

@@ -32,7 +32,11 @@ record Programs(BlobDirectory blobs) {
             process.destroyForcibly().waitFor();
         }
         if (process.exitValue() != 0) {
-            String text = new String(Files.readAllBytes(errors), UTF_8).strip().replaceAll("\\s+", " ");
+            String text = new String(Files.readAllBytes(errors), UTF_8)
+                    .strip()
+                    .replaceAll("\\s+", " ")
+                    // skopeo wraps its cause in a log record and in the image's name.
+                    .replaceFirst("^.*level=fatal msg=\"(?:.*?docker://\\S+ )?(.*)\"$", "$1");
             throw new IOException(
                     command.getFirst() + " failed: " + text.substring(Math.max(0, text.length() - MAX_ERROR_LENGTH)));
         }
