@@ -41,7 +41,8 @@ public record ClientConfig(int version, @Nullable String name, String authorityF
                         site.latitude,
                         site.longitude,
                         site.apiUrls,
-                        resolve.apply(site.tokenFile)))
+                        resolve.apply(site.tokenFile),
+                        site.failoverWitnesses))
                 .toList();
         return new ClientConfig(VERSION, config.name, resolve.apply(config.authorityFile), sites);
     }
@@ -58,6 +59,7 @@ public record ClientConfig(int version, @Nullable String name, String authorityF
      *
      * @param apiUrls one for each node, in ascending order of node index
      * @param tokenFile a private file whose content is one token of this site
+     * @param failoverWitnesses the sites that serve its failover tasks while it is down
      */
     public record Site(
             String id,
@@ -65,7 +67,18 @@ public record ClientConfig(int version, @Nullable String name, String authorityF
             @Nullable Double latitude,
             @Nullable Double longitude,
             List<URI> apiUrls,
-            String tokenFile) {
+            String tokenFile,
+            @Nullable List<String> failoverWitnesses) {
+        public Site(
+                String id,
+                @Nullable String district,
+                @Nullable Double latitude,
+                @Nullable Double longitude,
+                List<URI> apiUrls,
+                String tokenFile) {
+            this(id, district, latitude, longitude, apiUrls, tokenFile, null);
+        }
+
         public Site {
             apiUrls = List.copyOf(apiUrls);
             if (apiUrls.isEmpty()) {

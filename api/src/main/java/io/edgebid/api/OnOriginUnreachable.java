@@ -5,5 +5,7 @@ public enum OnOriginUnreachable {
     /** It keeps running there, for as long as the witnesses renew its lease. */
     CONTINUE,
     /** It stops there, and its origin starts it again. It also stops while its origin is down. */
-    RETURN
+    RETURN,
+    /** One of its origin's failover witnesses takes it over. It stops at its origin too if that is cut off. */
+    FAILOVER
 }

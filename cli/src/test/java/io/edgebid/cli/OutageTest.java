@@ -3,11 +3,14 @@ package io.edgebid.cli;
 import static io.edgebid.cli.CommandProcesses.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.edgebid.api.ApiException;
 import io.edgebid.api.SiteStatus;
+import io.edgebid.api.TaskState;
 import io.edgebid.api.json.JsonFiles;
 import io.edgebid.cli.CounterConsumer.Result;
 import io.edgebid.client.ClientTransport;
 import io.edgebid.client.SiteClient;
+import io.edgebid.core.model.SitePolicy;
 import io.edgebid.lab.cluster.ClusterDirectory;
 import io.edgebid.lab.cluster.ClusterManifest;
 import io.edgebid.lab.emulation.EmulationFiles;
@@ -103,6 +106,42 @@ class OutageTest {
         assertThat(listResults("returning").stream().map(Result::fencingToken).distinct())
                 .hasSize(2);
         assertThat(consumer.viewResults()).allMatch(Result::accepted);
+    }
+
+    @Test
+    void aWitnessTakesOverTheTasksOfADeadOrigin() throws Exception {
+        List<String> witnesses = List.of(HOST, "second", "third");
+        startCity(
+                createSite(ORIGIN, 1).withPolicy(SitePolicy.NONE.withFailoverWitnesses(witnesses)),
+                createSite(HOST, 1),
+                createSite("second", 1),
+                createSite("third", 1));
+        waitUntil(
+                "the origin acts for its table",
+                () -> origin.getTask("absent")
+                        .handle((_, error) -> error instanceof ApiException e
+                                && e.getProblem().status() == 404)
+                        .join());
+        submitTask("camera", "--on-origin-unreachable failover");
+        waitForResults("camera", 20);
+        long originToken = listResults("camera").getLast().fencingToken();
+
+        manifest.nodes().stream()
+                .filter(node -> node.site().equals(ORIGIN))
+                .forEach(node -> ProcessHandle.of(node.pid()).orElseThrow().destroyForcibly());
+        waitUntil(
+                "the task has a result from another site",
+                () -> listResults("camera").getLast().fencingToken() > originToken);
+
+        assertThat(commands.runSiteCommand(0, ORIGIN, "cancel camera")).contains("cancel");
+        SiteClient client = origin.withFailoverWitnesses(
+                ORIGIN,
+                witnesses.stream()
+                        .map(site -> new SiteClient(transport, manifest.getSiteAccess(site)))
+                        .toList());
+        waitUntil("the task is cancelled", () -> client.getTask("camera").join().state() == TaskState.CANCELLED);
+        assertThat(consumer.viewResults())
+                .allMatch(result -> result.accepted() && result.origin().equals(ORIGIN));
     }
 
     @Test

@@ -72,6 +72,7 @@ public final class SiteClient {
     private final String keyPrefix;
     private final AtomicLong keyCount;
     private final @Nullable String etag;
+    private final @Nullable ActingOriginSelector selector;
 
     public SiteClient(ClientTransport transport, SiteAccess access) {
         transport.warmUp(access);
@@ -82,14 +83,26 @@ public final class SiteClient {
         keyPrefix = UUID.randomUUID() + "-";
         keyCount = new AtomicLong();
         etag = null;
+        selector = null;
     }
 
-    private SiteClient(SiteClient base, @Nullable String etag) {
+    private SiteClient(SiteClient base, @Nullable String etag, @Nullable ActingOriginSelector selector) {
         site = base.site;
         authorization = base.authorization;
         keyPrefix = base.keyPrefix;
         keyCount = base.keyCount;
         this.etag = etag;
+        this.selector = selector;
+    }
+
+    /**
+     * Returns a client on the same connections whose calls on tasks follow the acting origin: they also go to {@code witnesses} once
+     * this site has left one unanswered for a second, so that such a call can take 3 s. A witness knows only failover tasks.
+     *
+     * @param origin the id of this site
+     */
+    public SiteClient withFailoverWitnesses(String origin, List<SiteClient> witnesses) {
+        return new SiteClient(this, etag, new ActingOriginSelector(site.loop, encodeId(origin), this, witnesses));
     }
 
     /**
@@ -103,7 +116,11 @@ public final class SiteClient {
             throw new IllegalArgumentException(
                     "an etag must be printable ASCII in double quotes, got " + Json.toText(expectedEtag));
         }
-        return new SiteClient(this, expectedEtag);
+        return new SiteClient(this, expectedEtag, selector);
+    }
+
+    public boolean hasFailoverWitnesses() {
+        return selector != null;
     }
 
     /**
@@ -433,7 +450,14 @@ public final class SiteClient {
 
     private <T> CompletableFuture<T> callLeader(
             HttpMethod method, String target, @Nullable Object body, String key, Class<T> responseType) {
-        return executeCall(createCall(method, target, body, key, responseType, RetryPolicy.FAILOVER));
+        if (selector == null || !target.startsWith("/v1/task")) {
+            return executeCall(createCall(method, target, body, key, responseType, RetryPolicy.FAILOVER));
+        }
+        var _ = ApiLimits.checkIdempotencyKey(key);
+        return selector.callActingOrigin(
+                target,
+                (client, clientTarget) ->
+                        new SiteClient(client, etag, null).callLeader(method, clientTarget, body, key, responseType));
     }
 
     private Call<NodeHealth> createHealthCall() {

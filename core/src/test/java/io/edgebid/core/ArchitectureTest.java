@@ -61,7 +61,7 @@ class ArchitectureTest {
     @Test
     void eachPackageDependsOnlyOnEarlierOnes() {
         List<String> packages = Stream.of(
-                        "model state ledger leader peer lease cache restore health negotiation move host origin checkpoint policy controller worker forwarding"
+                        "model state ledger leader peer lease cache restore health negotiation move host origin checkpoint policy failover controller worker forwarding"
                                 .split(" "))
                 .map("io.edgebid.core."::concat)
                 .toList();

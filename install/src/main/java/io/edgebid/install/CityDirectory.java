@@ -265,7 +265,8 @@ public record CityDirectory(Path root) {
                     state.inventory().listMembers(site).stream()
                             .map(member -> member.machine().address().toApiUrl())
                             .toList(),
-                    directory.relativize(tokenFile).toString()));
+                    directory.relativize(tokenFile).toString(),
+                    site.resolvePolicy(state.inventory().policy()).failoverWitnesses()));
         }
         ClientConfig config =
                 new ClientConfig(ClientConfig.VERSION, state.inventory().name(), NodeFiles.AUTHORITY_FILE_NAME, sites);

@@ -79,6 +79,11 @@ public record Inventory(
     private static void checkNamedOrigins(List<SiteEntry> sites, @Nullable SitePolicy cityPolicy) {
         Set<String> siteIds = sites.stream().map(SiteEntry::id).collect(Collectors.toSet());
         for (SiteEntry site : sites) {
+            List<String> witnesses = site.resolvePolicy(cityPolicy).listFailoverWitnesses();
+            if (!siteIds.containsAll(witnesses) || witnesses.contains(site.id())) {
+                throw new IllegalArgumentException("policy of site " + site.id()
+                        + ": failover_witnesses must name other sites of the city, got " + witnesses);
+            }
             for (String origin : site.resolvePolicy(cityPolicy).listNamedOrigins()) {
                 if (!siteIds.contains(origin)) {
                     throw new IllegalArgumentException("policy of site " + site.id()

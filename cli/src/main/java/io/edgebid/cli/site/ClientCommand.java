@@ -55,6 +55,9 @@ public abstract class ClientCommand implements Callable<Integer> {
         try {
             client.getHealth().join();
         } catch (CompletionException e) {
+            if (client.hasFailoverWitnesses()) {
+                return client;
+            }
             throw new IOException(
                     "the request was not sent: "
                             + Objects.requireNonNull(e.getCause()).getMessage(),

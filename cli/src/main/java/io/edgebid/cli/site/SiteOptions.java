@@ -71,7 +71,21 @@ public final class SiteOptions {
         if (findCity() != null) {
             throw new IllegalArgumentException("--site is required; 'edgebid status' lists the sites of --dir");
         }
-        return new SiteClient(transport, listSites().getFirst());
+        SiteClient client = new SiteClient(transport, listSites().getFirst());
+        ClientConfig config = findConfig();
+        List<String> witnesses =
+                config == null || site == null ? null : config.getSite(site).failoverWitnesses();
+        if (config == null || site == null || witnesses == null) {
+            return client;
+        }
+        List<SiteClient> witnessClients = new ArrayList<>();
+        // An operator may have given this client only some of the sites.
+        for (ClientConfig.Site entry : config.sites()) {
+            if (witnesses.contains(entry.id())) {
+                witnessClients.add(new SiteClient(transport, readSite(config, entry)));
+            }
+        }
+        return client.withFailoverWitnesses(site, witnessClients);
     }
 
     /** Returns {@code --site} if no certificate shows that {@code --url} leads there, else null. */

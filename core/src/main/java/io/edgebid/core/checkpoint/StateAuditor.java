@@ -28,7 +28,7 @@ public record StateAuditor(LeaderContext context, WorkerCommands commands) {
         Map<String, List<StoredState>> copiesByOrigin = copies.stream()
                 .collect(Collectors.groupingBy(copy -> copy.getKey().getOrigin(), TreeMap::new, Collectors.toList()));
         copiesByOrigin.forEach((origin, listed) -> {
-            if (context.getDirectory().containsSite(origin)) {
+            if (context.getDirectory().containsOrigin(origin)) {
                 sendAudit(origin, StateAudit.newBuilder().setNode(node).addAllCopies(listed));
             } else {
                 commands.removeStateCopies(node, listed);

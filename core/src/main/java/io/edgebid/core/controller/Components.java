@@ -86,7 +86,7 @@ final class Components {
     final Shedder shedder;
     final LoadShedder loadShedder;
     final CapacityReclaimer reclaimer;
-    final ReturnPlanner returns;
+    ReturnPlanner returns;
     final DrainTracker drainTracker;
     final Drainer drainer;
     final Evacuator evacuator;
@@ -137,10 +137,15 @@ final class Components {
         shedder = new Shedder(context, capacity, origin, evictions, supervisor);
         loadShedder = new LoadShedder(context, models, evictions, supervisor);
         reclaimer = new CapacityReclaimer(context, capacity, claims, origin, evictions, supervisor);
-        returns = new ReturnPlanner(context, capacity, shedding, origin, scheduler, workers.getCapabilities());
+        returns = createReturnPlanner(context, this);
         drainTracker = new DrainTracker(context, supervisor);
         drainer = new Drainer(context, evictions, supervisor, drainTracker, quarantines);
         evacuator = new Evacuator(context, workers, evictions, drainer);
+    }
+
+    /** Returns a planner that brings the tasks of {@code table}, this site's own or its failover table, back to this site. */
+    ReturnPlanner createReturnPlanner(LeaderContext context, Components table) {
+        return new ReturnPlanner(context, capacity, shedding, table.origin, table.scheduler, workers.getCapabilities());
     }
 
     /** The supervisor is created after the parts that read it through this. */

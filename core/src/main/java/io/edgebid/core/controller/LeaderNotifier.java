@@ -100,7 +100,7 @@ final class LeaderNotifier {
     }
 
     private boolean isReachable(String site) {
-        return context.getDirectory().containsSite(site)
+        return context.getDirectory().containsOrigin(site)
                 && components.peers.getPeer(site).getSilenceNanos(context.getNowNanos()) < Timing.OUTAGE_TIMEOUT;
     }
 }

@@ -1,5 +1,7 @@
 package io.edgebid.core.controller;
 
+import io.edgebid.core.failover.FailoverTables;
+import io.edgebid.core.failover.TableHost;
 import io.edgebid.core.leader.LeaderContext;
 import io.edgebid.core.proto.Announcement;
 import io.edgebid.core.proto.LeaseRequest;
@@ -15,8 +17,10 @@ final class MessageDispatcher {
 
     private final LeaderContext context;
     private final Components components;
+    private final FailoverTables failover;
 
-    MessageDispatcher(LeaderContext context, Components components) {
+    MessageDispatcher(LeaderContext context, Components components, FailoverTables failover) {
+        this.failover = failover;
         this.context = context;
         this.components = components;
     }
@@ -66,7 +70,13 @@ final class MessageDispatcher {
             case DRAIN -> components.drainTracker.handleMessage(site, message.getDrain());
             case STATE_AUDIT -> components.stateAuditor.handleAudit(site, message.getStateAudit());
 
-            case BODY_NOT_SET -> {}
+            case TABLE_REQUEST -> failover.handleTableRequest(site, message.getTableRequest());
+            case TABLE_REPLY -> failover.handleTableReply(site, message.getTableReply());
+            case LISTING_REQUEST -> {
+                components.host.handleLeaderChange(site);
+                new TableHost(context).sendListing(site);
+            }
+            case LISTING, BODY_NOT_SET -> {}
         }
     }
 

@@ -51,6 +51,7 @@ final class RequestHandler {
     private final TaskTable tasks;
     private final Cancellations cancellations;
     private final ModelRegistry registry;
+    private RequestHandler siteHandler = this;
 
     RequestHandler(LeaderContext context, Components components, SiteViews views) {
         this.context = context;
@@ -94,14 +95,7 @@ final class RequestHandler {
                         request.getRevertTaskId(),
                         firstSentNanos,
                         open -> revertTask(request.getRevertTaskId(), open, firstSentNanos));
-            case PROMOTE_TASKS ->
-                answerRead(
-                        caller,
-                        ClientReply.newBuilder()
-                                .setPromotedCount(RevertibleUpdates.promoteTasks(
-                                        context, request.getPromoteTasks().getTaskIdsList()))
-                                .build());
-            case DIFF_TASKS -> answerRead(caller, diffTasks(request.getDiffTasks()));
+            case LIST_TASKS, DIFF_TASKS, PROMOTE_TASKS -> answerRead(caller, executeBulkRequest(request));
             case OFFLOAD_TASK_ID ->
                 executeMove(caller, request, request.getOffloadTaskId(), MoveCause.MOVE_CAUSE_OFFLOAD, firstSentNanos);
             case RECALL_TASK_ID ->
@@ -124,7 +118,6 @@ final class RequestHandler {
                         requireNonNullElseGet(
                                 findMismatch(request, request.getGetTaskId()),
                                 () -> views.describeTask(request.getGetTaskId())));
-            case LIST_TASKS -> answerRead(caller, views.listTasks(request.getListTasks()));
             case LIST_EVENTS -> components.eventQueries.handleQuery(caller, request.getListEvents(), firstSentNanos);
             case GET_HISTORY_TASK_ID -> answerRead(caller, views.describeHistory(request.getGetHistoryTaskId()));
             case DRY_RUN -> answerRead(caller, predictReply(request.getDryRun()));
@@ -145,6 +138,20 @@ final class RequestHandler {
             case OPERATION_NOT_SET ->
                 requests.sendReply(caller, createInvalidReply("the site's leader does not know this operation"));
         }
+    }
+
+    ClientReply executeBulkRequest(ClientRequest request) {
+        if (request.hasPromoteTasks()) {
+            int count = RevertibleUpdates.promoteTasks(
+                    context, request.getPromoteTasks().getTaskIdsList());
+            return ClientReply.newBuilder().setPromotedCount(count).build();
+        }
+        return request.hasDiffTasks() ? diffTasks(request.getDiffTasks()) : views.listTasks(request.getListTasks());
+    }
+
+    /** A failover table has no models and no workers, so it takes the settings of the site at which it runs. */
+    void setSiteHandler(RequestHandler handler) {
+        siteHandler = handler;
     }
 
     /** Its client has given up, so it could undo later requests. A placement is refused instead, and a stored answer is given. */
@@ -272,7 +279,7 @@ final class RequestHandler {
             components.origin.updateTask(
                     RevertibleUpdates.recordUpdate(context, task, spec, submission.getRevertible()),
                     spec,
-                    Demand.findTarget(submission, context.getSiteId()),
+                    Demand.findTarget(submission, context.getHomeSiteId()),
                     open,
                     firstSentNanos);
         }
@@ -341,11 +348,13 @@ final class RequestHandler {
 
     private SubmitTask applySiteSettings(SubmitTask submission) {
         TaskSpec.Builder spec = submission.getSpec().toBuilder().clearOriginLeaseRequired();
-        spec.setModel(registry.resolveModel(spec.getModel()));
-        if (components.workers.getCapabilities().runsProcesses()) {
+        spec.setModel(siteHandler.registry.resolveModel(spec.getModel()));
+        if (siteHandler.components.workers.getCapabilities().runsProcesses()) {
             spec.setProcessRequired(true);
         }
-        if (context.getSite().requiresOriginLease(submission.getSpec())) {
+        if (context.isTable()) {
+            spec.setFailover(true);
+        } else if (context.getSite().requiresOriginLease(submission.getSpec())) {
             spec.setOriginLeaseRequired(true);
         }
         return submission.toBuilder().setSpec(spec).build();

@@ -43,7 +43,7 @@ final class RequestValidation {
                 return "allowed_districts must name districts of this city, got " + district;
             }
         }
-        String host = submission.hasHost() ? submission.getHost() : context.getSiteId();
+        String host = submission.hasHost() ? submission.getHost() : context.getHomeSiteId();
         if (!directory.containsSite(host)) {
             return "host must be a site of this city, got " + host;
         }

@@ -1,21 +1,31 @@
 package io.edgebid.core.controller;
 
+import io.edgebid.core.failover.FailoverTables;
+import io.edgebid.core.failover.OriginController;
+import io.edgebid.core.failover.RequestRouter.Route;
+import io.edgebid.core.failover.TableHost;
 import io.edgebid.core.leader.LeaderContext;
 import io.edgebid.core.leader.Output;
 import io.edgebid.core.ledger.Ledger;
 import io.edgebid.core.model.Formats;
 import io.edgebid.core.model.Quorum;
+import io.edgebid.core.model.TableIds;
 import io.edgebid.core.model.Timing;
 import io.edgebid.core.negotiation.NegotiationPolicy;
+import io.edgebid.core.origin.Origin;
 import io.edgebid.core.origin.RequestTable;
 import io.edgebid.core.peer.EnvelopeRouter;
 import io.edgebid.core.peer.Peer;
+import io.edgebid.core.peer.PeerTable;
 import io.edgebid.core.proto.BlobReport;
+import io.edgebid.core.proto.ClientReply;
+import io.edgebid.core.proto.ClientRequest;
 import io.edgebid.core.proto.CommitteeStatus;
 import io.edgebid.core.proto.ForwardedRequest;
 import io.edgebid.core.proto.LeaderNotice;
 import io.edgebid.core.proto.LeaseRequest;
 import io.edgebid.core.proto.LedgerRecord;
+import io.edgebid.core.proto.PeerSummary;
 import io.edgebid.core.proto.SiteEnvelope;
 import io.edgebid.core.proto.SiteMessage;
 import io.edgebid.core.proto.SiteView;
@@ -29,16 +39,21 @@ import org.jspecify.annotations.Nullable;
  * A site's leader for one term: a deterministic function from inputs and the time to ledger records and messages. The
  * caller supplies the clock and the randomness, commits each {@link Output}, and only then releases its messages.
  */
-public final class SiteController {
+public final class SiteController implements OriginController {
     /** A new leader first lets its workers report, or it would take all of their machines for unavailable. */
     private static final long WORKER_REPORT_DELAY = Timing.fromMillis(20);
 
     /** The same for the only worker that has not reported, which is probably the failed leader's. */
     private static final long LAST_REPORT_DELAY = Timing.fromMillis(2);
 
+    /** A request that waits for the election of a failover table is routed again after about a round trip. */
+    private static final long ELECTION_POLL_INTERVAL = Timing.fromMillis(20);
+
     private final LeaderContext context;
     private final Quorum quorum;
+    private final NegotiationPolicy policy;
     private final Components components;
+    private final FailoverTables failover;
     private final MessageDispatcher dispatcher;
     private final SiteViews views;
     private final RequestHandler requestHandler;
@@ -68,6 +83,7 @@ public final class SiteController {
             LongSupplier unixMillisClock) {
         this.context = context;
         this.quorum = quorum;
+        this.policy = policy;
         raiseFormat();
         this.reconciler = context.getLedger().mayLackEntries() ? new Reconciler(context) : null;
         this.rollbackDetector = new RollbackDetector(
@@ -77,7 +93,9 @@ public final class SiteController {
                 unixMillisClock);
         this.components = new Components(context, policy, inherited.getPeersList(), quorum, unixMillisClock);
         components.workers.inheritNodesWithoutStateStore(inherited.getNodesWithoutStateStoreList());
-        this.dispatcher = new MessageDispatcher(context, components);
+        this.failover = new FailoverTables(
+                context, this, components.router, quorum, components.eventWriter, components.requests);
+        this.dispatcher = new MessageDispatcher(context, components, failover);
         this.views = new SiteViews(context, components, quorum);
         this.requestHandler = new RequestHandler(context, components, views);
         this.notifier = new LeaderNotifier(context, components, inherited.getReady());
@@ -87,15 +105,60 @@ public final class SiteController {
         context.schedule(WORKER_REPORT_DELAY, this::start);
     }
 
+    @Override
+    public OriginController createTableController(LeaderContext tableContext, List<PeerSummary> peers) {
+        SiteController table = new SiteController(
+                tableContext,
+                policy,
+                LeaderNotice.newBuilder().addAllPeers(peers).setReady(true).build(),
+                context.getNowNanos(),
+                quorum,
+                components.eventWriter::getUnixMillis);
+        table.requestHandler.setSiteHandler(requestHandler);
+        if (context.isLocal(tableContext.getHomeSiteId())) {
+            table.components.returns = components.createReturnPlanner(context, table.components);
+        }
+        return table;
+    }
+
+    @Override
+    public Origin getOrigin() {
+        return components.origin;
+    }
+
+    @Override
+    public PeerTable getPeers() {
+        return components.peers;
+    }
+
+    @Override
+    public ClientReply executeBulkRequest(ClientRequest request) {
+        return requestHandler.executeBulkRequest(request);
+    }
+
     /** The request waits for an {@link #endBatch}, behind every other kind of input. */
+    @Override
     public void handleRequest(int node, ForwardedRequest forwarded, long nowNanos) {
         inbox.addRequest(new RequestTable.Caller(node, forwarded.getCallId()), forwarded.getRequest(), nowNanos);
     }
 
+    @Override
     public void handleEnvelope(String site, SiteEnvelope envelope, long arrivalNanos, long nowNanos) {
         advanceTime(nowNanos);
-        if (!context.isLocal(site) && context.getDirectory().containsSite(site)) {
-            runWhenWorkersKnown(() -> openEnvelope(site, envelope, Math.min(arrivalNanos, nowNanos)));
+        if (!context.getDirectory().containsSite(site)) {
+            return;
+        }
+        long receiptNanos = Math.min(arrivalNanos, nowNanos);
+        if (envelope.getTable().getFromTable()) {
+            runWhenWorkersKnown(() -> {
+                if (new TableHost(context).acceptEnvelope(site, envelope)) {
+                    openEnvelope(TableIds.getTableId(envelope.getTable().getOrigin()), envelope, receiptNanos);
+                }
+            });
+        } else if (envelope.hasTable()) {
+            failover.handleHostEnvelope(site, envelope, receiptNanos);
+        } else if (!context.isLocal(site)) {
+            runWhenWorkersKnown(() -> openEnvelope(site, envelope, receiptNanos));
         }
     }
 
@@ -168,12 +231,14 @@ public final class SiteController {
     }
 
     /** Returns when {@link #endBatch} next has work to do. */
+    @Override
     public long getNextDueNanos() {
         return started && !inbox.isEmpty()
                 ? context.getNowNanos()
-                : context.getTimers().getNextDueNanos();
+                : Math.min(context.getTimers().getNextDueNanos(), failover.getNextDueNanos());
     }
 
+    @Override
     public void advanceTime(long nowNanos) {
         long previousNanos = context.getNowNanos();
         context.setTime(nowNanos);
@@ -193,8 +258,10 @@ public final class SiteController {
     }
 
     /** Takes the decisions that gain from seeing a whole batch of inputs. Called after each batch. */
+    @Override
     public void endBatch(long nowNanos) {
         advanceTime(nowNanos);
+        failover.deliverLocalInputs();
         components.blobs.startCopies();
         if (started) {
             inbox.takeBatch(components.requests.getAdmission().isBacklogged(), entry -> {
@@ -207,10 +274,21 @@ public final class SiteController {
             components.manager.advanceNegotiations(dispatcher::endTransaction);
         } while (components.reclaimer.advance(dispatcher::endTransaction)
                 || components.requests.getAdmission().admitWaiting(dispatcher::endTransaction));
+        failover.endBatch();
+        dispatcher.endTransaction();
         components.eventQueries.reviewWaitingQueries();
     }
 
     private void executeRequest(RequestInbox.Entry entry) {
+        Route route = failover.getRequestRouter().routeRequest(entry.caller(), entry.request(), entry.firstSentNanos());
+        if (route == Route.DELAYED) {
+            context.schedule(ELECTION_POLL_INTERVAL, () -> executeRequest(entry));
+        } else if (route == Route.SITE) {
+            executeOwnRequest(entry);
+        }
+    }
+
+    private void executeOwnRequest(RequestInbox.Entry entry) {
         if (reconciler != null && context.isReconciling() && !entry.request().hasRemoveSiteId()) {
             components.requests.sendReply(entry.caller(), reconciler.describeWait());
         } else {
@@ -246,6 +324,7 @@ public final class SiteController {
     }
 
     /** Returns everything decided since the last call, or null if there is nothing. */
+    @Override
     public @Nullable Output takeOutput() {
         components.cachePlanner.evictForAssignments();
         components.workers.getCommands().flush(components.supervisor::listPreparedHoldIds);
@@ -258,8 +337,9 @@ public final class SiteController {
     }
 
     /** Sends what waits for no commit, stamping each envelope with {@code clock} as it leaves. */
+    @Override
     public void sendEnvelopes(EnvelopeRouter.Sink sink, LongSupplier clock) {
-        components.router.flush(quorum::getVoters, clock, sink);
+        failover.sendEnvelopes(sink, clock);
     }
 
     private void start() {
@@ -307,6 +387,7 @@ public final class SiteController {
         components.returns.tick(dispatcher::endTransaction);
         components.claims.expireClaims();
         components.prober.tick();
+        failover.tick();
         components.cachePlanner.tick();
         notifier.tick(quorum.getVoters());
         Retention.removeExpiredRows(context);

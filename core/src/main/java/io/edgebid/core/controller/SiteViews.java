@@ -11,6 +11,7 @@ import io.edgebid.core.model.Quorum;
 import io.edgebid.core.model.Replies;
 import io.edgebid.core.model.Resources;
 import io.edgebid.core.model.SitePolicy;
+import io.edgebid.core.model.TableIds;
 import io.edgebid.core.model.Timing;
 import io.edgebid.core.origin.TaskViews;
 import io.edgebid.core.peer.Peer;
@@ -34,6 +35,7 @@ import io.edgebid.core.proto.ResourceView;
 import io.edgebid.core.proto.SiteView;
 import io.edgebid.core.proto.TaskPage;
 import io.edgebid.core.proto.TaskRecord;
+import io.edgebid.core.proto.TaskSpec;
 import io.edgebid.core.proto.TaskView;
 import java.util.Collection;
 import java.util.Comparator;
@@ -56,7 +58,7 @@ record SiteViews(LeaderContext context, Components components, Quorum quorum) {
         return task == null
                 ? Replies.createError(
                         ErrorCode.ERROR_CODE_TASK_NOT_FOUND,
-                        "site " + context.getSiteId() + " is not the origin of a task with id " + taskId)
+                        "site " + context.getHomeSiteId() + " is not the origin of a task with id " + taskId)
                 : ClientReply.newBuilder()
                         .setTask(TaskViews.describeTask(context.getLedger(), task))
                         .build();
@@ -93,16 +95,19 @@ record SiteViews(LeaderContext context, Components components, Quorum quorum) {
         NavigableMap<String, Reservation> guestsById = new TreeMap<>();
         reservations
                 .streamHosted(_ -> true)
-                .filter(guest -> !context.isLocal(guest.getOrigin()) && ReservationTable.isCommitment(guest))
-                .forEach(guest ->
-                        guestsById.put(guest.getOrigin() + "/" + guest.getSpec().getId(), guest));
+                .filter(guest ->
+                        !context.isLocal(TableIds.getSiteId(guest.getOrigin())) && ReservationTable.isCommitment(guest))
+                .forEach(guest -> guestsById.put(
+                        TableIds.getSiteId(guest.getOrigin()) + "/"
+                                + guest.getSpec().getId(),
+                        guest));
         Collection<Reservation> remaining =
                 guestsById.tailMap(query.getAfterId(), false).values();
         GuestPage.Builder page = GuestPage.newBuilder();
         remaining.stream()
                 .limit(resolveLimit(query.getLimit()))
                 .forEach(guest -> page.addTasksBuilder()
-                        .setOrigin(guest.getOrigin())
+                        .setOrigin(TableIds.getSiteId(guest.getOrigin()))
                         .setSpec(guest.getSpec().toBuilder().clearParameters().clearAllowedDistricts())
                         .setMachine(guest.getMachine())
                         .setRunning(guest.getExecutionId() != 0));
@@ -126,6 +131,7 @@ record SiteViews(LeaderContext context, Components components, Quorum quorum) {
                         .putAllPolicy(describePolicy(context.getSite().policy()))
                         .putAllOriginFractions(context.getSite().policy().resolveOriginFractions())
                         .setOriginLeaseRequired(context.getSite().policy().requiresOriginLease())
+                        .setFailover(context.getSite().requiresFailover(TaskSpec.getDefaultInstance()))
                         .setLeader(context.getNode().index())
                         .addAllVoters(quorum.getVoters())
                         .setFailureTolerance(quorum.getFailureTolerance())
@@ -182,7 +188,7 @@ record SiteViews(LeaderContext context, Components components, Quorum quorum) {
         long remainingNanos = context.getLedger().getReservations().getExpiryNanos(hold) - context.getNowNanos();
         return HoldView.newBuilder()
                 .setId(hold.getId())
-                .setOrigin(hold.getOrigin())
+                .setOrigin(TableIds.getSiteId(hold.getOrigin()))
                 .setSpec(hold.getSpec().toBuilder().clearParameters().clearAllowedDistricts())
                 .setMachine(hold.getMachine())
                 .setAwarded(hold.getState() == ReservationState.RESERVATION_STATE_AWARDED)

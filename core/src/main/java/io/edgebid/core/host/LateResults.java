@@ -125,7 +125,7 @@ final class LateResults {
         if (result == null) {
             return;
         }
-        if (context.getDirectory().containsSite(result.getOrigin())) {
+        if (context.getDirectory().containsOrigin(result.getOrigin())) {
             sendResult(result);
             context.schedule(Timing.SITE_LEASE_RENEWAL_INTERVAL, () -> sendUntilAcknowledged(executionId));
         } else {

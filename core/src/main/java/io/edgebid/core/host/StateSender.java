@@ -82,7 +82,7 @@ public final class StateSender {
         reviewStops();
         ReservationTable reservations = context.getLedger().getReservations();
         for (String origin : reservations.listHostedOrigins()) {
-            if (context.isLocal(origin) || !context.getDirectory().containsSite(origin)) {
+            if (context.isLocal(origin) || !context.getDirectory().containsOrigin(origin)) {
                 continue;
             }
             List<Reservation> hosted = reservations.listHosted(origin);
@@ -250,7 +250,7 @@ public final class StateSender {
     }
 
     private boolean isSilent(String site) {
-        return context.getDirectory().containsSite(site)
+        return context.getDirectory().containsOrigin(site)
                 && peers.getPeer(site).getSilenceNanos(context.getNowNanos()) >= RELAY_SILENCE;
     }
 }

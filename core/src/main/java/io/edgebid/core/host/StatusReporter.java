@@ -175,7 +175,7 @@ final class StatusReporter {
     }
 
     private long getRttNanos(String origin) {
-        if (!context.getDirectory().containsSite(origin)) {
+        if (!context.getDirectory().containsOrigin(origin)) {
             return 0;
         }
         RttEstimator rtt = peers.getPeer(origin).getRtt();

@@ -4,6 +4,7 @@ import io.edgebid.core.ledger.Ledger;
 import io.edgebid.core.model.Directory;
 import io.edgebid.core.model.NodeId;
 import io.edgebid.core.model.Site;
+import io.edgebid.core.model.TableIds;
 import io.edgebid.core.model.Timing;
 import io.edgebid.core.proto.Attempt;
 import io.edgebid.core.proto.Frame;
@@ -80,6 +81,16 @@ public final class LeaderContext {
 
     public String getSiteId() {
         return node.site();
+    }
+
+    /** Returns whether this is the context of a failover table, which has no machines and reaches every site as a peer. */
+    public boolean isTable() {
+        return TableIds.isTable(node.site());
+    }
+
+    /** Returns the site to which this origin's tasks were submitted. */
+    public String getHomeSiteId() {
+        return TableIds.getSiteId(node.site());
     }
 
     public Site getSite() {
@@ -222,9 +233,16 @@ public final class LeaderContext {
         }
     }
 
+    /** Runs {@code callback}, which must write nothing, once the records so far have committed under this leadership. */
+    public void runAfterCommit(Runnable callback) {
+        requireLeadership();
+        output.getCallbacks().add(callback);
+    }
+
     /** Lets the site messages of a committed output leave with the next envelopes. */
     public void releaseSiteMessages(Output committed) {
         committedPosition = committed.getEndPosition();
+        committed.getCallbacks().forEach(Runnable::run);
         committed.getSiteMessages().drain((site, messages) -> {
             statusOutputsBySite.remove(site, committed);
             for (SiteMessage message : messages) {

@@ -25,6 +25,7 @@ public final class Output {
     private final List<LedgerRecord> openRecords = new ArrayList<>();
     private final SiteMessages siteMessages = new SiteMessages();
     private final List<NodeFrame> nodeFrames = new ArrayList<>();
+    private final List<Runnable> callbacks = new ArrayList<>();
     private int openEntryBytes;
     private boolean leadershipRequired;
     private LedgerPosition endPosition = LedgerPosition.getDefaultInstance();
@@ -55,17 +56,21 @@ public final class Output {
         endPosition = position;
     }
 
+    List<Runnable> getCallbacks() {
+        return callbacks;
+    }
+
     boolean hasRecords() {
         return !entries.isEmpty() || openEntryBytes > 0;
     }
 
     /** Returns whether nothing waits for this output, and it is less than one entry. */
     boolean isDeferrable() {
-        return entries.isEmpty() && siteMessages.isEmpty() && nodeFrames.isEmpty();
+        return entries.isEmpty() && siteMessages.isEmpty() && nodeFrames.isEmpty() && callbacks.isEmpty();
     }
 
     boolean isEmpty() {
-        return !hasRecords() && siteMessages.isEmpty() && nodeFrames.isEmpty();
+        return !hasRecords() && siteMessages.isEmpty() && nodeFrames.isEmpty() && callbacks.isEmpty();
     }
 
     void addRecord(LedgerRecord record, LedgerRecord logged) {

@@ -51,7 +51,7 @@ final class WitnessSelector {
 
     /** Replaces a witness that has long been silent or is in a bad district, or all of them after the city has lost one or grown. */
     void reviseWitnesses(Generation generation) {
-        if (generation.getPreviousWitnessesCount() > 0) {
+        if (generation.getPreviousWitnessesCount() > 0 || context.isTable()) {
             return;
         }
         if (isOutdated(generation)) {
@@ -129,7 +129,8 @@ final class WitnessSelector {
      */
     private @Nullable Peer chooseWitness(String host, List<String> chosen) {
         List<Peer> candidates = peers.getCandidates();
-        if (candidates.isEmpty()) {
+        // Only the acting origin grants the leases of a failover table.
+        if (candidates.isEmpty() || context.isTable()) {
             return null;
         }
         Peer best = null;

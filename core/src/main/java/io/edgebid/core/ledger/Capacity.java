@@ -4,6 +4,7 @@ import io.edgebid.core.model.Device;
 import io.edgebid.core.model.Machine;
 import io.edgebid.core.model.Resources;
 import io.edgebid.core.model.Site;
+import io.edgebid.core.model.TableIds;
 import io.edgebid.core.proto.DeclineReason;
 import io.edgebid.core.proto.DrainState;
 import io.edgebid.core.proto.MachineHealth;
@@ -221,7 +222,7 @@ public final class Capacity {
                     sign,
                     (count, change) -> count + change == 0 ? null : count + change);
         }
-        if (!reservation.getOrigin().equals(site.id())) {
+        if (!TableIds.getSiteId(reservation.getOrigin()).equals(site.id())) {
             Resources amount = Resources.of(reservation);
             foreign = sign > 0 ? foreign.plus(amount) : foreign.minus(amount);
         }

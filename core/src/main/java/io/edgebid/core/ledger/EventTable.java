@@ -130,6 +130,10 @@ public final class EventTable {
         return horizon;
     }
 
+    void setHorizon(EventCursor cursor) {
+        horizon = cursor;
+    }
+
     void append(Event event) {
         events.add(event);
         sizeBytes += estimateSize(event);

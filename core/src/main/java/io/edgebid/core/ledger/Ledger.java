@@ -74,6 +74,7 @@ public final class Ledger {
     private final EventTable events;
     private final GroupLineage lineage;
     private final BlobIndex blobs = new BlobIndex();
+    private final FailoverRows failoverRows = new FailoverRows();
     private final Map<Integer, WorkerRecord> workers = new LinkedHashMap<>();
     private final Map<String, Generation> grantedGenerations = new LinkedHashMap<>();
     private final Map<String, Generation> heldGenerations = new LinkedHashMap<>();
@@ -238,6 +239,14 @@ public final class Ledger {
             case PUT_RELAYED_RESULT -> putRelayedResult(record.getPutRelayedResult());
             case REMOVE_RELAYED_RESULT_ID -> removeRelayedResult(record.getRemoveRelayedResultId());
             case PUT_MINIMUM_EPOCH -> tasks.raiseMinimumEpoch(record.getPutMinimumEpoch());
+            case PUT_BALLOT_PROMISE ->
+                failoverRows
+                        .getTable(record.getPutBallotPromise().getOrigin())
+                        .setPromise(record.getPutBallotPromise());
+            case WRITE_TABLE ->
+                failoverRows.getTable(record.getWriteTable().getOrigin()).applyWrite(record.getWriteTable());
+            case PUT_BALLOT_FENCE -> failoverRows.putFence(record.getPutBallotFence());
+            case PUT_EVENT_HORIZON -> events.setHorizon(record.getPutEventHorizon());
             case APPEND_EVENT -> events.append(record.getAppendEvent());
             case CHANGE_NOT_SET ->
                 throw new IllegalStateException("unknown ledger record, written by a newer version of edgebid");
@@ -369,6 +378,10 @@ public final class Ledger {
     /** Returns a live view of the blobs that the rows name. */
     public Set<BlobReference> viewBlobs() {
         return blobs.viewBlobs();
+    }
+
+    public FailoverRows getFailoverRows() {
+        return failoverRows;
     }
 
     public EventTable getEvents() {
@@ -508,6 +521,7 @@ public final class Ledger {
         events.export(sink);
         Consumer<LedgerRecord.Builder> untimed = record -> sink.accept(record, Timing.NEVER);
         untimed.accept(LedgerRecord.newBuilder().setPutDrainState(capacity.getDrainState()));
+        failoverRows.export(untimed);
         capacity.listMachineHealth()
                 .forEach(row -> untimed.accept(LedgerRecord.newBuilder().setPutMachineHealth(row)));
         drainProgressByHoldId

@@ -29,6 +29,11 @@ public final class Directory {
         return sitesById.containsKey(siteId);
     }
 
+    /** Returns whether {@code origin} is a listed site, or the failover table of one. */
+    public boolean containsOrigin(String origin) {
+        return containsSite(TableIds.getSiteId(origin));
+    }
+
     public Site getSite(String siteId) {
         Site site = sitesById.get(siteId);
         if (site == null) {

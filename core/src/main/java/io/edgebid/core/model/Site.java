@@ -22,6 +22,9 @@ public record Site(String id, String district, long uplinkMbps, List<Machine> ma
 
     public Site {
         machines = List.copyOf(machines);
+        if (policy.listFailoverWitnesses().contains(id)) {
+            throw new IllegalArgumentException("failover_witnesses of site " + id + " must not name that site");
+        }
     }
 
     public Site(String id, String district, long uplinkMbps, List<Machine> machines) {
@@ -36,6 +39,13 @@ public record Site(String id, String district, long uplinkMbps, List<Machine> ma
     /** Returns whether a task that is submitted to this site with {@code spec} has {@code on_origin_unreachable: return}. */
     public boolean requiresOriginLease(TaskSpec spec) {
         return spec.hasOriginLeaseRequired() ? spec.getOriginLeaseRequired() : policy.requiresOriginLease();
+    }
+
+    /** The same for {@code failover}. */
+    public boolean requiresFailover(TaskSpec spec) {
+        return spec.getFailover()
+                || (!spec.hasOriginLeaseRequired()
+                        && policy.onOriginUnreachable() == SitePolicy.OnOriginUnreachable.FAILOVER);
     }
 
     /** Returns the index of each process, in ascending order. */

@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  * @param originFractions the most that the tasks of one other origin may take, by its id or else by {@link #ANY_ORIGIN}
  * @param disconnectTimeoutS the longest cut between this site and a host that stops none of this site's tasks there
  * @param maxDisconnectTimeoutS the most that one of its tasks may set instead
+ * @param failoverWitnesses the three other sites that store this site's failover tasks, in the order in which they take over
  */
 public record SitePolicy(
         @Nullable Double highWatermark,
@@ -40,11 +41,13 @@ public record SitePolicy(
         @Nullable List<String> servedOrigins,
         @Nullable Map<String, Double> originFractions,
         @Nullable Double disconnectTimeoutS,
-        @Nullable Double maxDisconnectTimeoutS) {
+        @Nullable Double maxDisconnectTimeoutS,
+        @Nullable List<String> failoverWitnesses) {
     /** The values of the API's field of the same name. */
     public enum OnOriginUnreachable {
         CONTINUE,
-        RETURN
+        RETURN,
+        FAILOVER
     }
 
     public static final SitePolicy NONE = new SitePolicy(null, null, null, null, null, null, null);
@@ -73,6 +76,9 @@ public record SitePolicy(
     /** Half of {@link Timing#RETENTION}, for which the other sites remember a value that has been lowered. */
     public static final int MAX_DISCONNECT_TIMEOUT_S = 300;
 
+    /** The fewest of which a majority survives one outage. */
+    private static final int FAILOVER_WITNESS_COUNT = 3;
+
     /** The highest priority level that the API accepts for a task. */
     private static final int MAX_PRIORITY = 9;
 
@@ -95,6 +101,16 @@ public record SitePolicy(
             if (warmModels.stream().map(ModelHint::model).distinct().count() < warmModels.size()) {
                 throw new IllegalArgumentException("warm_models must not name a model twice");
             }
+        }
+        if (failoverWitnesses != null) {
+            failoverWitnesses = List.copyOf(failoverWitnesses);
+            if (failoverWitnesses.size() != FAILOVER_WITNESS_COUNT
+                    || failoverWitnesses.stream().distinct().count() != FAILOVER_WITNESS_COUNT) {
+                throw new IllegalArgumentException(
+                        "failover_witnesses must name three different sites, got " + failoverWitnesses);
+            }
+        } else if (onOriginUnreachable == OnOriginUnreachable.FAILOVER) {
+            throw new IllegalArgumentException("on_origin_unreachable: failover needs failover_witnesses");
         }
         servedOrigins = servedOrigins == null ? null : List.copyOf(servedOrigins);
         if (originFractions != null) {
@@ -130,6 +146,7 @@ public record SitePolicy(
                 null,
                 null,
                 null,
+                null,
                 null);
     }
 
@@ -149,7 +166,8 @@ public record SitePolicy(
                 servedOrigins,
                 originFractions,
                 disconnectTimeoutS,
-                maxDisconnectTimeoutS);
+                maxDisconnectTimeoutS,
+                failoverWitnesses);
     }
 
     public SitePolicy withOriginLimits(@Nullable List<String> origins, @Nullable Map<String, Double> fractions) {
@@ -168,7 +186,8 @@ public record SitePolicy(
                 origins,
                 fractions,
                 disconnectTimeoutS,
-                maxDisconnectTimeoutS);
+                maxDisconnectTimeoutS,
+                failoverWitnesses);
     }
 
     /** Returns the most that the tasks of this other origin may take: 0 if it is not served, and null without a limit. */
@@ -240,7 +259,8 @@ public record SitePolicy(
                 servedOrigins,
                 originFractions,
                 disconnectTimeoutS,
-                maxDisconnectTimeoutS);
+                maxDisconnectTimeoutS,
+                failoverWitnesses);
     }
 
     public SitePolicy withDisconnectTimeout(@Nullable Double timeoutS) {
@@ -263,7 +283,32 @@ public record SitePolicy(
                 servedOrigins,
                 originFractions,
                 timeoutS,
-                maxTimeoutS);
+                maxTimeoutS,
+                failoverWitnesses);
+    }
+
+    public SitePolicy withFailoverWitnesses(@Nullable List<String> witnesses) {
+        return new SitePolicy(
+                highWatermark,
+                lowWatermark,
+                reservedFraction,
+                reservedPriority,
+                hostingFraction,
+                moveCooldownS,
+                returnsPerSecond,
+                checkpointRateMbps,
+                onOriginUnreachable,
+                cacheFraction,
+                warmModels,
+                servedOrigins,
+                originFractions,
+                disconnectTimeoutS,
+                maxDisconnectTimeoutS,
+                witnesses);
+    }
+
+    public List<String> listFailoverWitnesses() {
+        return Objects.requireNonNullElse(failoverWitnesses, List.of());
     }
 
     public double resolveDisconnectTimeoutS() {

@@ -1,5 +1,6 @@
 package io.edgebid.core.move;
 
+import io.edgebid.core.model.TableIds;
 import io.edgebid.core.model.Timing;
 import io.edgebid.core.move.Allocation.Contact;
 import io.edgebid.core.move.Allocation.Phase;
@@ -147,7 +148,7 @@ public record Preconditions(Task task, Progress progress, Facts facts, long nowN
         Allocation source = task.current();
         // A shed must not bring back a task that has left since it was planned.
         if (input.request().requestClass() == RequestClass.REQUEST_CLASS_SHED
-                && (source == null || !source.getSite().equals(facts.getOrigin()))) {
+                && (source == null || !source.getSite().equals(TableIds.getSiteId(facts.getOrigin())))) {
             return true;
         }
         if (task.pendingMove() == null) {

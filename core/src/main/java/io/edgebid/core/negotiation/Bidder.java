@@ -8,6 +8,7 @@ import io.edgebid.core.ledger.Capacity;
 import io.edgebid.core.ledger.ReservationTable;
 import io.edgebid.core.model.HoldCap;
 import io.edgebid.core.model.Readiness;
+import io.edgebid.core.model.TableIds;
 import io.edgebid.core.model.Timing;
 import io.edgebid.core.model.WorkLimits;
 import io.edgebid.core.proto.Announcement;
@@ -248,8 +249,9 @@ public final class Bidder {
 
     private boolean isAtHoldCap(String origin) {
         ReservationTable.HoldTotal holds = reservations.getHoldTotal(origin);
-        return HoldCap.isReached(
-                holds.count(), holds.resources(), holds.resources().plus(capacity.getFree()));
+        return !context.isLocal(TableIds.getSiteId(origin))
+                && HoldCap.isReached(
+                        holds.count(), holds.resources(), holds.resources().plus(capacity.getFree()));
     }
 
     private Price createPrice(long readyNanos) {

@@ -11,6 +11,7 @@ import io.edgebid.core.model.Machine;
 import io.edgebid.core.model.Resources;
 import io.edgebid.core.model.ResourcesByMachine;
 import io.edgebid.core.model.SitePolicy;
+import io.edgebid.core.model.TableIds;
 import io.edgebid.core.proto.Announcement;
 import io.edgebid.core.proto.AnnouncementOrBuilder;
 import io.edgebid.core.proto.CandidateView;
@@ -137,8 +138,8 @@ public final class CapacityPolicy {
         }
 
         // A quota alone would admit a task that declares no resources.
-        if (!context.isLocal(origin)
-                && Objects.equals(context.getSite().policy().findOriginFraction(origin), 0.0)) {
+        String site = TableIds.getSiteId(origin);
+        if (!context.isLocal(site) && Objects.equals(context.getSite().policy().findOriginFraction(site), 0.0)) {
             return DeclineReason.DECLINE_REASON_HOSTING_LIMIT;
         }
         if (!workers.getCapabilities().supportsModel(spec)
@@ -257,13 +258,14 @@ public final class CapacityPolicy {
                                 .streamHosted(machine ->
                                         capacity.getDeviceUsage(machine).getWeightsMib() > 0)
                                 .filter(ReservationTable::isCommitment))
-                .filter(reservation -> isOriginIncluded.test(reservation.getOrigin()))
+                .filter(reservation -> isOriginIncluded.test(TableIds.getSiteId(reservation.getOrigin())))
                 .forEach(projection::remove);
         return new Resources(0, projection.getFreedWeightsMib(), 0);
     }
 
     private List<Quota> listQuotas(String origin, boolean background) {
-        boolean foreign = !context.isLocal(origin);
+        String site = TableIds.getSiteId(origin);
+        boolean foreign = !context.isLocal(site);
         SitePolicy policy = context.getSite().policy();
         List<Quota> quotas = new ArrayList<>();
         DeclaredTotal.addQuotas(capacity, quotas);
@@ -276,11 +278,12 @@ public final class CapacityPolicy {
                             getRoomUnder(policy.hostingFraction()).plus(own))
                     .build());
         }
-        Double originFraction = foreign ? policy.findOriginFraction(origin) : null;
+        Double originFraction = foreign ? policy.findOriginFraction(site) : null;
         if (originFraction != null) {
             Resources others = capacity.getReserved()
-                    .minus(context.getLedger().getReservations().sumReserved(origin))
-                    .minus(sumWeights(origin::equals));
+                    .minus(context.getLedger().getReservations().sumReserved(site))
+                    .minus(context.getLedger().getReservations().sumReserved(TableIds.getTableId(site)))
+                    .minus(sumWeights(site::equals));
             quotas.add(Quotas.createQuota(
                             DeclineReason.DECLINE_REASON_HOSTING_LIMIT,
                             getRoomUnder(originFraction).plus(others))

@@ -147,6 +147,11 @@ public record Demand(
                 restoreMs);
     }
 
+    public Demand withTarget(String site, long newDeadlineNanos) {
+        return new Demand(
+                spec, sourceSite, newDeadlineNanos, cause, site, targetMachine, failures, preferredSpec, restoreMs);
+    }
+
     public boolean allowsSite(Site site) {
         return site.isInAllowedDistrict(spec) && (targetSite == null || targetSite.equals(site.id()));
     }

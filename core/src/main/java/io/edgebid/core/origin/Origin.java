@@ -138,7 +138,7 @@ public final class Origin implements SiteLeaseGrantor.Listener {
                 .setDefaultOriginLeaseRequired(context.getSite().policy().requiresOriginLease())
                 .build();
         Goal goal = codec.decodeGoal(
-                MoveCause.MOVE_CAUSE_SUBMISSION, null, "", Demand.findTarget(submission, context.getSiteId()));
+                MoveCause.MOVE_CAUSE_SUBMISSION, null, "", Demand.findTarget(submission, context.getHomeSiteId()));
         Request request = TaskCodec.decodeRequest(open, goal);
         // Not a conflict, since the earlier submission may still be refused, and an ended task is about to stop.
         boolean busy = driver.isSearching(spec.getId()) || tasks.containsLive(spec.getId());
@@ -436,6 +436,10 @@ public final class Origin implements SiteLeaseGrantor.Listener {
     /** Stores the plan in the pending task's row, for later leaders. */
     public void saveFailedPreemption(TaskRecord task, FailedPreemption plan) {
         writer.saveTask(task.toBuilder().setFailedPreemption(plan));
+    }
+
+    public TaskTable getTasks() {
+        return tasks;
     }
 
     public SiteFinder getSiteFinder() {

@@ -34,6 +34,7 @@ import io.edgebid.core.proto.TaskRecord;
 import io.edgebid.core.restore.TransferQueues;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 
 /** Finds a winner for a {@link Search}: at this site, by a negotiation, or else by making room here. It moves nothing. */
 public final class SiteFinder {
@@ -172,7 +173,9 @@ public final class SiteFinder {
         Demand demand = createDemand(open);
         open.demand = demand;
         String siteId = context.getSiteId();
-        if (siteId.equals(demand.targetSite())) {
+        if (context.isTable()) {
+            negotiateForTable(open, demand);
+        } else if (siteId.equals(demand.targetSite())) {
             if (!placeLocally(open)) {
                 awaitWorkerReports(open, () -> refuse(open, Refusals.combineReasons(demand, null, open.localDecline)));
             }
@@ -185,6 +188,26 @@ public final class SiteFinder {
             } else {
                 handleResult(open, manager.explainCutOff(demand));
             }
+        }
+    }
+
+    /** A failover table has no machines, so it asks its home site first, as an origin tries its own. */
+    private void negotiateForTable(SiteSearch open, Demand demand) {
+        String home = context.getHomeSiteId();
+        Consumer<NegotiationResult> onResult = result -> handleResult(open, result);
+        if (context.getSiteId().equals(demand.targetSite())) {
+            manager.negotiate(demand.withTarget(home, demand.deadlineNanos()), onResult);
+        } else if (demand.targetSite() != null || home.equals(demand.sourceSite()) || demand.failures() != null) {
+            manager.negotiate(demand, onResult);
+        } else {
+            long deadlineNanos = Math.min(demand.deadlineNanos(), context.getNowNanos() + Timing.REPLY_TIMEOUT);
+            manager.negotiate(demand.withTarget(home, deadlineNanos), result -> {
+                if (result instanceof NegotiationResult.Awarded || open.closed) {
+                    onResult.accept(result);
+                } else {
+                    manager.negotiate(demand, onResult);
+                }
+            });
         }
     }
 
@@ -264,7 +287,8 @@ public final class SiteFinder {
     private void handleNoWinner(SiteSearch open) {
         Demand demand = open.getDemand();
         // No task is evicted for an update of one that runs.
-        if (demand.sourceSite() == null
+        if (!context.isTable()
+                && demand.sourceSite() == null
                 && demand.allowsSite(context.getSite())
                 && !getRow(open).hasPlacement()) {
             unplacedSearches.add(open);

@@ -292,7 +292,7 @@ record TaskCodec(LeaderContext context, SiteLeaseGrantor leases) {
         String avoidedSite = sourceSite.isEmpty() ? null : sourceSite;
         if (target == null) {
             return spec == null
-                    ? Goal.ofMoveAway(cause, avoidedSite, context.getSiteId())
+                    ? Goal.ofMoveAway(cause, avoidedSite, context.getHomeSiteId())
                     : new Goal(cause, spec, avoidedSite, null);
         }
         return new Goal(

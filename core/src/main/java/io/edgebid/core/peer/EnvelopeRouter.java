@@ -179,7 +179,13 @@ public final class EnvelopeRouter {
                     }
                 }
                 case RELAYED_RELEASE, EVICTION, EVICTION_REFUSAL -> background = false;
-                case PROBE, WITNESS_REQUEST -> peer.expectReply(context.getNowNanos());
+                case PROBE, WITNESS_REQUEST, LISTING_REQUEST -> peer.expectReply(context.getNowNanos());
+                case TABLE_REQUEST -> {
+                    if (!message.getTableRequest().getHandback()
+                            && !message.getTableRequest().getResigned()) {
+                        peer.expectReply(context.getNowNanos());
+                    }
+                }
                 case LEASE_REQUEST -> {
                     peer.expectReply(context.getNowNanos());
                     reportRequired |=
@@ -195,6 +201,8 @@ public final class EnvelopeRouter {
                         CLAIMS,
                         RELAYED_STATUS,
                         STATE_AUDIT,
+                        TABLE_REPLY,
+                        LISTING,
                         BODY_NOT_SET -> {}
             }
         }
@@ -216,7 +224,7 @@ public final class EnvelopeRouter {
     }
 
     /** Addresses the known leader, or every voter while that leader is silent or not yet heard in this term. */
-    private List<Integer> chooseNodes(Peer peer) {
+    public List<Integer> chooseNodes(Peer peer) {
         if (!peers.isSilent(peer) && peer.getReceiptNanos() != Timing.NEVER) {
             return List.of(peer.getLeader());
         }

@@ -2,6 +2,7 @@ package io.edgebid.core.peer;
 
 import io.edgebid.core.leader.LeaderContext;
 import io.edgebid.core.model.Site;
+import io.edgebid.core.model.TableIds;
 import io.edgebid.core.model.Timing;
 import io.edgebid.core.proto.PeerSummary;
 import java.util.ArrayList;
@@ -164,8 +165,11 @@ public final class PeerTable {
         ownRadiusNanos = nanos;
     }
 
+    /** Leaves out the failover tables, which host nothing. */
     Collection<Peer> getPeers() {
-        return peersById.values();
+        return peersById.values().stream()
+                .filter(peer -> !TableIds.isTable(peer.getId()))
+                .toList();
     }
 
     /** Called for each envelope. {@code silenceNanos} is how long the site had left a request unanswered while it sent nothing. */

@@ -41,6 +41,9 @@ public final class RttEstimator {
     /** The latest probe samples, outliers too, without their margin for clock drift. */
     private final Deque<Long> probeSamples = new ArrayDeque<>();
 
+    /** Replaces every sample, unless it is negative. */
+    private long pinnedNanos = -1;
+
     private int sampleCount;
     private long minimum;
     private long median;
@@ -48,6 +51,15 @@ public final class RttEstimator {
     private long probeMedian;
     private long recoveryNanos = Timing.NEVER;
     private long upperBound = Long.MAX_VALUE;
+
+    /** Makes this the estimate of a link that another site has measured, or of one within a process. */
+    public void pinRtt(long rttNanos) {
+        pinnedNanos = rttNanos;
+        for (int index = 0; index < WINDOW_SIZE; index++) {
+            addToWindow(rttNanos);
+            addProbeSample(rttNanos);
+        }
+    }
 
     public boolean isMeasured() {
         return window.size() == WINDOW_SIZE;
@@ -142,6 +154,11 @@ public final class RttEstimator {
      * @param driftMarginNanos the part of {@code rttNanos} that allows for a fast clock at the peer
      */
     void addSample(long startNanos, long rttNanos, long driftMarginNanos, boolean probe) {
+        if (pinnedNanos >= 0) {
+            recent.clear();
+            recent.add(new Sample(startNanos, pinnedNanos));
+            return;
+        }
         if (probe) {
             addProbeSample(rttNanos - driftMarginNanos);
         }

@@ -77,7 +77,7 @@ public final class DrainTracker {
         }
         pollNanos = context.getNowNanos();
         removeDrainProgress(progress -> !ledger.getCapacity().isDraining(progress.getMachine())
-                || !context.getDirectory().containsSite(progress.getOrigin())
+                || !context.getDirectory().containsOrigin(progress.getOrigin())
                 || isGuestReadyHere(progress));
         Map<String, DrainMessage.Builder> queriesByOrigin = new LinkedHashMap<>();
         for (DrainProgress progress : ledger.listDrainProgress()) {

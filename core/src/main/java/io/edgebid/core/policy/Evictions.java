@@ -224,7 +224,7 @@ public final class Evictions {
     boolean isAbandoned(Reservation reservation) {
         return reservation.getState() == ReservationState.RESERVATION_STATE_SUSPENDED
                 && !context.isLocal(reservation.getOrigin())
-                && (!context.getDirectory().containsSite(reservation.getOrigin())
+                && (!context.getDirectory().containsOrigin(reservation.getOrigin())
                         || peers.getPeer(reservation.getOrigin()).getSilenceNanos(context.getNowNanos())
                                 > Timing.REQUEST_TIMEOUT);
     }

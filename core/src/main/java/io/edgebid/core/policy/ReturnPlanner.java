@@ -23,7 +23,8 @@ import java.util.Set;
 
 /**
  * Returns this origin's remote tasks to it, at a limited rate, while it stays under its low watermark. Of tasks that
- * cannot be prepared, it leaves only as many without service at once as a drain does.
+ * cannot be prepared, it leaves only as many without service at once as a drain does. {@code origin} and {@code scheduler} may be
+ * those of the site's failover table.
  */
 public final class ReturnPlanner {
 
@@ -79,8 +80,7 @@ public final class ReturnPlanner {
     }
 
     private void startReturns(Resources room, Runnable afterEach) {
-        List<TaskRecord> candidates = context.getLedger()
-                .getTasks()
+        List<TaskRecord> candidates = origin.getTasks()
                 .streamPlacedOutside(context.getSiteId())
                 .filter(task -> canReturn(task, room))
                 .sorted(Comparator.comparing(TaskRecord::getSpec, Demand.URGENCY_ORDER))
@@ -115,7 +115,7 @@ public final class ReturnPlanner {
 
     /** Counts the returns that are stopping or loading. As in a drain, one that never gets ready counts for a limited time. */
     private int countTasksWithoutService() {
-        TaskTable tasks = context.getLedger().getTasks();
+        TaskTable tasks = origin.getTasks();
         stoppingTaskIds.removeIf(taskId -> {
             TaskRecord task = tasks.findLive(taskId);
             return task == null || !(origin.isSearching(taskId) || task.hasPreparation());

@@ -6,6 +6,7 @@ import io.edgebid.core.ledger.Capacity;
 import io.edgebid.core.ledger.CapacityProjection;
 import io.edgebid.core.ledger.ReservationTable;
 import io.edgebid.core.model.Resources;
+import io.edgebid.core.model.TableIds;
 import io.edgebid.core.model.Timing;
 import io.edgebid.core.negotiation.CapacityPolicy;
 import io.edgebid.core.origin.Origin;
@@ -53,8 +54,10 @@ public final class Shedder {
      * a task's origin can answer for it in time.
      */
     public List<String> chooseTasksToShed(int taskCount) {
-        List<Reservation> candidates = reservations.listHosted(context.getSiteId()).stream()
-                .filter(this::isOffloadable)
+        List<Reservation> candidates = Stream.concat(
+                        reservations.listHosted(context.getSiteId()).stream().filter(this::isOffloadable),
+                        reservations.listHosted(TableIds.getTableId(context.getSiteId())).stream()
+                                .filter(this::isOffloadableForTable))
                 .toList();
         Load load = measureLoad();
         List<String> taskIds = load.startChoice().rank(candidates, load.computeRemainingExcess()).stream()
@@ -171,6 +174,14 @@ public final class Shedder {
                 && Placements.matches(task.getPlacement(), context.getSiteId(), ReservationTable.toAttempt(reservation))
                 && origin.getPreconditions(task).canHandOver(/* replacing= */ false)
                 && !chosenTaskIds.contains(taskId);
+    }
+
+    /** The record of a failover task is in its table, which refuses the offload if the task is busy after all. */
+    private boolean isOffloadableForTable(Reservation reservation) {
+        return reservation.getState() == ReservationState.RESERVATION_STATE_CONFIRMED
+                && !evictions.isOpen(reservation)
+                && !evictions.isLeaving(reservation)
+                && !chosenTaskIds.contains(reservation.getSpec().getId());
     }
 
     private Load measureLoad() {

@@ -3,6 +3,7 @@ package io.edgebid.core.state;
 import io.edgebid.core.model.Directory;
 import io.edgebid.core.model.NodeId;
 import io.edgebid.core.model.Site;
+import io.edgebid.core.model.TableIds;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -30,7 +31,18 @@ public record ReplicaSelector(NodeId self, Directory directory, List<Integer> vo
         if (!neighbors.isEmpty()) {
             groups.add(new StatePlan.Group(neighbors, Math.min(2, neighbors.size())));
         }
-        if (!origin.equals(self.site())) {
+        if (TableIds.isTable(origin)) {
+            // The state must outlive the origin, also while the task runs there.
+            List<NodeId> remote =
+                    directory.getSiteOrAbsent(TableIds.getSiteId(origin)).policy().listFailoverWitnesses().stream()
+                            .filter(witness -> !witness.equals(self.site()))
+                            .flatMap(witness ->
+                                    listCandidates(witness, holders).stream().limit(2))
+                            .toList();
+            if (!remote.isEmpty()) {
+                groups.add(new StatePlan.Group(remote, 1));
+            }
+        } else if (!origin.equals(self.site())) {
             List<NodeId> remote = Stream.concat(
                             listCandidates(origin, holders).stream().limit(2),
                             witnesses.stream()

@@ -100,7 +100,8 @@ final class ClusterGenerator {
                                 .map(index -> createManifestNode(new NodeId(site.id(), index))
                                         .apiUrl())
                                 .toList(),
-                        directory.getClientTokenFile(role).getFileName().toString()))
+                        directory.getClientTokenFile(role).getFileName().toString(),
+                        site.failoverWitnesses()))
                 .toList();
         return new ClientConfig(
                 ClientConfig.VERSION,

@@ -1,6 +1,7 @@
 package io.edgebid.lab.recorder;
 
 import io.edgebid.core.ledger.CapacityChange;
+import io.edgebid.core.model.TableIds;
 import io.edgebid.core.model.Timing;
 import io.edgebid.core.proto.Assignment;
 import io.edgebid.core.proto.StopReason;
@@ -56,7 +57,7 @@ public final class RunRecorder implements NodeObserver, StateListener {
                 nanosToMicros.applyAsLong(nowNanos),
                 Event.START,
                 assignment.getSpec().getId(),
-                assignment.getOrigin(),
+                TableIds.getSiteId(assignment.getOrigin()),
                 site,
                 assignment.getMachine(),
                 assignment.getFencingToken(),
@@ -93,7 +94,7 @@ public final class RunRecorder implements NodeObserver, StateListener {
                 nanosToMicros.applyAsLong(nowNanos),
                 event,
                 assignment.getSpec().getId(),
-                assignment.getOrigin(),
+                TableIds.getSiteId(assignment.getOrigin()),
                 null,
                 null,
                 null,
@@ -123,7 +124,7 @@ public final class RunRecorder implements NodeObserver, StateListener {
                 change.kind(),
                 Long.toString(change.reservationId()),
                 change.taskId(),
-                change.origin(),
+                TableIds.getSiteId(change.origin()),
                 change.machine(),
                 change.resources().acceleratorSlots(),
                 change.resources().memoryMib(),

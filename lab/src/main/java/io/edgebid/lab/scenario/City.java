@@ -47,6 +47,12 @@ public record City(@Nullable String name, List<CitySite> sites, List<CityLink> l
             }
         }
         ApiLimits.checkDistrictSpellings(sites.stream().map(CitySite::district).toList());
+        for (CitySite site : sites) {
+            if (!siteIds.containsAll(site.toPolicy().listFailoverWitnesses())) {
+                throw new IllegalArgumentException("failover_witnesses of site " + site.id()
+                        + " must name sites of the city, got " + site.failoverWitnesses());
+            }
+        }
         Set<List<String>> linkedPairs = new HashSet<>();
         for (CityLink link : links) {
             List<String> pair = Stream.of(link.from(), link.to()).sorted().toList();
@@ -117,7 +123,8 @@ public record City(@Nullable String name, List<CitySite> sites, List<CityLink> l
             @Nullable List<String> servedOrigins,
             @Nullable Map<String, Double> originFractions,
             @Nullable Double disconnectTimeoutS,
-            @Nullable Double maxDisconnectTimeoutS) {
+            @Nullable Double maxDisconnectTimeoutS,
+            @Nullable List<String> failoverWitnesses) {
         // A site id becomes a file name in the run record.
         private static final Pattern ID_PATTERN = Pattern.compile("(?!\\.)[^/\\\\\\p{Cntrl}]{1,64}");
 
@@ -153,7 +160,8 @@ public record City(@Nullable String name, List<CitySite> sites, List<CityLink> l
                     servedOrigins,
                     originFractions,
                     disconnectTimeoutS,
-                    maxDisconnectTimeoutS);
+                    maxDisconnectTimeoutS,
+                    failoverWitnesses);
         }
 
         public static CitySite of(String id, @Nullable String district, int uplinkMbps, List<MachineGroup> machines) {
@@ -203,7 +211,8 @@ public record City(@Nullable String name, List<CitySite> sites, List<CityLink> l
                     policy.servedOrigins(),
                     policy.originFractions(),
                     policy.disconnectTimeoutS(),
-                    policy.maxDisconnectTimeoutS());
+                    policy.maxDisconnectTimeoutS(),
+                    policy.failoverWitnesses());
         }
 
         public CitySite withPolicy(SitePolicy policy) {
@@ -261,7 +270,8 @@ public record City(@Nullable String name, List<CitySite> sites, List<CityLink> l
                     servedOrigins,
                     originFractions,
                     disconnectTimeoutS,
-                    maxDisconnectTimeoutS);
+                    maxDisconnectTimeoutS,
+                    failoverWitnesses);
         }
 
         public Site toSite(int processCount) {

@@ -12,6 +12,7 @@ import io.edgebid.core.model.Machine;
 import io.edgebid.core.model.NodeId;
 import io.edgebid.core.model.Site;
 import io.edgebid.core.model.SitePolicy;
+import io.edgebid.core.model.TableIds;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -78,6 +79,12 @@ public record DirectoryFile(int version, List<SiteEntry> sites) {
             @Nullable SitePolicy policy) {
         public SiteEntry {
             checkName("id", id);
+            if (TableIds.isTable(id)) {
+                throw new IllegalArgumentException("id must not end with " + TableIds.getTableId("") + ", got " + id);
+            }
+            if (policy != null && policy.failoverWitnesses() != null) {
+                checkName("id and " + TableIds.getTableId(""), TableIds.getTableId(id));
+            }
             checkRange("uplink_mbps", uplinkMbps, 0, MAX_RESOURCE_AMOUNT);
             machines = List.copyOf(machines);
             nodes = List.copyOf(nodes);

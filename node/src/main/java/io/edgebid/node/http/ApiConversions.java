@@ -79,7 +79,9 @@ public final class ApiConversions {
         if (task.allowedDistricts() != null) {
             submit.getSpecBuilder().addAllAllowedDistricts(task.allowedDistricts());
         }
-        if (task.onOriginUnreachable() != null) {
+        if (task.onOriginUnreachable() == OnOriginUnreachable.FAILOVER) {
+            submit.getSpecBuilder().setFailover(true);
+        } else if (task.onOriginUnreachable() != null) {
             submit.getSpecBuilder().setOriginLeaseRequired(task.onOriginUnreachable() == OnOriginUnreachable.RETURN);
         }
         submit.getSpecBuilder()
@@ -114,7 +116,7 @@ public final class ApiConversions {
     private static String toApiField(String specField) {
         return switch (specField) {
             case "duration_ms" -> "duration_s";
-            case "origin_lease_required" -> "on_origin_unreachable";
+            case "origin_lease_required", "failover" -> "on_origin_unreachable";
             default -> specField;
         };
     }
@@ -220,7 +222,7 @@ public final class ApiConversions {
                 spec.getPriority(),
                 spec.getForwardingMbps(),
                 emptyToNull(spec.getAllowedDistrictsList()),
-                toOnOriginUnreachable(spec.getOriginLeaseRequired()),
+                toOnOriginUnreachable(spec.getOriginLeaseRequired(), spec.getFailover()),
                 spec.getDeviceMemoryMib() == 0 ? null : spec.getDeviceMemoryMib(),
                 toDeviceTypes(spec.getDeviceTypesList()),
                 spec.getDisconnectTimeoutS() == 0 ? null : spec.getDisconnectTimeoutS());
@@ -243,7 +245,10 @@ public final class ApiConversions {
         return costs.isEmpty() ? null : new DeviceTypes(slotCountsByType);
     }
 
-    static OnOriginUnreachable toOnOriginUnreachable(boolean originLeaseRequired) {
+    static OnOriginUnreachable toOnOriginUnreachable(boolean originLeaseRequired, boolean failover) {
+        if (failover) {
+            return OnOriginUnreachable.FAILOVER;
+        }
         return originLeaseRequired ? OnOriginUnreachable.RETURN : OnOriginUnreachable.CONTINUE;
     }
 

@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
 /** A completely received request. Its methods throw {@link ApiException} for invalid input. */
 public final class ApiRequest {
     private static final int MAX_AGE_MS = 2_000;
+    private static final String ORIGIN_PARAMETER = "origin";
 
     /** Looks up a header by its name, in any letter case. */
     interface HeaderSource {
@@ -38,6 +39,7 @@ public final class ApiRequest {
     private boolean queryParsed;
     private boolean bodyParsed;
     private boolean conditionParsed;
+    private boolean originParsed;
 
     /** {@code target} must be a result of {@link #splitTarget}. */
     ApiRequest(HeaderSource headers, QueryStringDecoder target, String encodedId, byte[] body, long receivedNanos) {
@@ -93,12 +95,22 @@ public final class ApiRequest {
         queryParsed = true;
         Map<String, String> parameters = new HashMap<>();
         validateInput(target::parameters).forEach((name, values) -> {
-            if (!knownNames.contains(name) || values.size() > 1) {
+            if (!(knownNames.contains(name) || (originParsed && name.equals(ORIGIN_PARAMETER))) || values.size() > 1) {
                 throw createInputError("unknown or repeated query parameter " + name + "; expected " + knownNames);
             }
             parameters.put(name, decodeUtf8(name, values.getFirst()));
         });
         return parameters;
+    }
+
+    /** Returns the site whose failover tasks the request concerns, or an empty string. Call it before {@link #parseQuery}. */
+    String parseOrigin() {
+        originParsed = true;
+        List<String> values = validateInput(target::parameters).get(ORIGIN_PARAMETER);
+        return values == null
+                ? ""
+                : validateInput(
+                        () -> ApiLimits.checkName(ORIGIN_PARAMETER, decodeUtf8(ORIGIN_PARAMETER, values.getFirst())));
     }
 
     /** Adds the header If-Match to {@code call}, if the client sent it. */

@@ -32,13 +32,16 @@ final class EventRoutes {
                 GET,
                 "/v1/events",
                 (request, responder) -> streams.sendResponse(
-                        new StreamSource(parseQuery(request, List.of("after", "task", "type"))), responder));
+                        new StreamSource(request.parseOrigin(), parseQuery(request, List.of("after", "task", "type"))),
+                        responder));
         TaskPaths.ID_PARSERS_BY_PATH.forEach((path, idParser) ->
                 router.addRoute(GET, path + "/history", (request, responder) -> {
+                    String origin = request.parseOrigin();
                     String taskId = idParser.apply(request);
                     request.rejectUnparsedInput();
                     service.handleRequest(
                             ClientRequest.newBuilder()
+                                    .setOrigin(origin)
                                     .setGetHistoryTaskId(taskId)
                                     .build(),
                             reply -> LeaderReplies.sendReply(
@@ -64,6 +67,7 @@ final class EventRoutes {
             String name = parameter.getKey();
             String value = parameter.getValue();
             var _ = ApiRequest.validateInput(() -> switch (name) {
+                case "origin" -> query;
                 case "after" -> query.setAfter(EventConversions.parseCursor(value));
                 case "task" -> query.setTaskId(ApiLimits.checkName(name, value));
                 case "type" -> query.addAllKinds(EventConversions.parseKinds(value));
@@ -91,16 +95,21 @@ final class EventRoutes {
 
     /** The first query does not wait, so that the client gets a status and a cursor at once. */
     private static final class StreamSource implements PagedResponses.Source {
+        private final String origin;
         private final EventQuery.Builder query;
         private boolean caughtUp;
 
-        StreamSource(EventQuery.Builder query) {
+        StreamSource(String origin, EventQuery.Builder query) {
+            this.origin = origin;
             this.query = query;
         }
 
         @Override
         public ClientRequest createRequest() {
-            return ClientRequest.newBuilder().setListEvents(query).build();
+            return ClientRequest.newBuilder()
+                    .setOrigin(origin)
+                    .setListEvents(query)
+                    .build();
         }
 
         @Override

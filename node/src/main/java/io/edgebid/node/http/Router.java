@@ -75,8 +75,10 @@ public final class Router {
             String template,
             BiConsumer<ApiRequest, ClientRequest.Builder> operationSetter,
             Function<ClientReply, Object> replyConverter) {
+        boolean taskRoute = template.startsWith("/v1/task");
         addRoute(method, template, (request, responder) -> {
             ClientRequest.Builder call = ClientRequest.newBuilder().setIdempotencyKey(request.parseIdempotencyKey());
+            call.setOrigin(taskRoute ? request.parseOrigin() : "");
             operationSetter.accept(request, call);
             request.rejectUnparsedInput();
             ClientRequest sent = call.setAgeNanos(request.computeAgeNanos()).build();

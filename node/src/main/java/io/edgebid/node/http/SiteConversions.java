@@ -51,7 +51,7 @@ public final class SiteConversions {
                 ApiConversions.emptyToNull(site.getDistrict()),
                 new TreeMap<>(site.getPolicyMap()),
                 site.getOriginFractionsCount() == 0 ? null : new TreeMap<>(site.getOriginFractionsMap()),
-                ApiConversions.toOnOriginUnreachable(site.getOriginLeaseRequired()));
+                ApiConversions.toOnOriginUnreachable(site.getOriginLeaseRequired(), site.getFailover()));
     }
 
     static GuestListing toGuestListing(GuestPage page) {

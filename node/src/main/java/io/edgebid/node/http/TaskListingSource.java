@@ -17,12 +17,14 @@ final class TaskListingSource implements PagedResponses.Source {
     /** A few milliseconds of the event loop. */
     private static final int PAGE_SIZE = 500;
 
+    private final String origin;
     private final int limit;
     private String afterId;
     private int taskCount;
     private boolean ended;
 
     TaskListingSource(ApiRequest request) {
+        origin = request.parseOrigin();
         Map<String, String> query = request.parseQuery(List.of("after", "limit"));
         request.rejectUnparsedInput();
         String limitText = query.get("limit");
@@ -35,6 +37,7 @@ final class TaskListingSource implements PagedResponses.Source {
     @Override
     public ClientRequest createRequest() {
         return ClientRequest.newBuilder()
+                .setOrigin(origin)
                 .setListTasks(
                         ListTasks.newBuilder().setAfterId(afterId).setLimit(Math.min(PAGE_SIZE, limit - taskCount)))
                 .build();

@@ -1,5 +1,6 @@
 package io.edgebid.node.metrics;
 
+import io.edgebid.core.model.TableIds;
 import io.edgebid.core.proto.Assignment;
 import io.prometheus.metrics.core.metrics.GaugeWithCallback;
 import java.util.List;
@@ -28,7 +29,8 @@ final class ExecutionMetrics {
                 .filter(assignment -> scrapedExecutionIds.contains(assignment.getExecutionId()))
                 .collect(Collectors.groupingBy(
                         assignment -> new TaskKey(
-                                assignment.getOrigin(), assignment.getSpec().getId()),
+                                TableIds.getSiteId(assignment.getOrigin()),
+                                assignment.getSpec().getId()),
                         Collectors.counting()))
                 .forEach((task, count) -> sink.call(count.doubleValue(), task.origin(), task.id()));
         scrapedExecutionIds = running.stream().map(Assignment::getExecutionId).collect(Collectors.toSet());

@@ -2,7 +2,7 @@ package io.edgebid.node.metrics;
 
 import io.edgebid.api.NodeInfo;
 import io.edgebid.core.model.NodeId;
-import io.edgebid.core.proto.Assignment;
+import io.edgebid.core.model.TableIds;
 import io.edgebid.node.http.ApiServer;
 import io.edgebid.node.platform.LogBuffer;
 import io.edgebid.node.runtime.Node;
@@ -76,7 +76,8 @@ public final class NodeMetrics {
                 "Tasks that this node is running.",
                 "origin",
                 sink -> node.listRunningAssignments().stream()
-                        .collect(Collectors.groupingBy(Assignment::getOrigin, Collectors.counting()))
+                        .collect(Collectors.groupingBy(
+                                assignment -> TableIds.getSiteId(assignment.getOrigin()), Collectors.counting()))
                         .forEach((origin, count) -> sink.call(count.doubleValue(), origin)));
         new ExecutionMetrics(registry, node::listRunningAssignments);
         registry.addCounter(

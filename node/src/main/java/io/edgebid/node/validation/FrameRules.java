@@ -19,6 +19,7 @@ import io.edgebid.core.model.Models;
 import io.edgebid.core.model.Site;
 import io.edgebid.core.model.StateReferences;
 import io.edgebid.core.model.Timing;
+import io.edgebid.core.model.WorkLimits;
 import io.edgebid.core.proto.ContentState;
 import io.edgebid.core.proto.DeclineReason;
 import io.edgebid.core.proto.ErrorCode;
@@ -131,6 +132,9 @@ final class FrameRules {
             entry(".origin", NAME),
             entry(".host", NAME),
             entry(".witnesses", NAME),
+            entry(".table_witnesses", NAME),
+            entry("row_key", DEFAULT_TEXT_LIMIT),
+            entry(".row_value", new TextLimit(2 * WorkLimits.CHUNK_BYTES, false)),
             entry(".model", NAME),
             entry(".device_type", NAME),
             entry("_model", NAME),
@@ -165,6 +169,9 @@ final class FrameRules {
     static final Map<String, Integer> MAX_LIST_SIZES = Map.ofEntries(
             entry(".allowed_districts", 32),
             entry(".witnesses", 16),
+            entry(".table_witnesses", 16),
+            entry(".rows", FRAME_BOUNDED),
+            entry(".writes", FRAME_BOUNDED),
             entry(".witness_nonces", 16),
             entry(".voters", 16),
             entry(".unchecked_positions", 64),

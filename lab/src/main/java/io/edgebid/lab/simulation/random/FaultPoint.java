@@ -129,10 +129,11 @@ enum FaultPoint {
             case STATUS -> classifyStatus(message.getStatus());
             case RELAYED_STATUS -> OTHER_STATUS;
             case PROBE, PROBE_REPLY, FAILURE_REPORT, DRAIN, CLAIMS, CLAIM_QUOTES, STATE_AUDIT, BODY_NOT_SET -> PROBE;
-            case LEASE_REQUEST -> LEASE_REQUEST;
-            case LEASE_GRANT -> LEASE_GRANT;
+            case LEASE_REQUEST, LISTING -> LEASE_REQUEST;
+            case LEASE_GRANT, LISTING_REQUEST -> LEASE_GRANT;
             case WITNESS_REQUEST -> message.getWitnessRequest().getRevoke() ? REVOCATION : WITNESS_REQUEST;
-            case WITNESS_REPLY -> WITNESS_REPLY;
+            case TABLE_REQUEST -> WITNESS_REQUEST;
+            case WITNESS_REPLY, TABLE_REPLY -> WITNESS_REPLY;
         };
     }
 

@@ -266,6 +266,10 @@ final class NetworkFaults implements SimulationListener {
                     CLAIMS,
                     CLAIM_QUOTES,
                     STATE_AUDIT,
+                    TABLE_REQUEST,
+                    TABLE_REPLY,
+                    LISTING_REQUEST,
+                    LISTING,
                     BODY_NOT_SET -> false;
         };
     }

@@ -90,7 +90,9 @@ public record RandomRun(
     /** {@code trace} receives a {@link MessageTrace}, which does not change the run. */
     public static RandomRun simulateSeed(long seed, @Nullable Consumer<String> trace) {
         try {
-            return RealTimeLimit.callWithTimeout(() -> runSeed(seed, trace), TIMEOUT);
+            return RealTimeLimit.callWithTimeout(
+                    () -> seed >= FailoverRun.FIRST_SEED ? FailoverRun.runSeed(seed, trace) : runSeed(seed, trace),
+                    TIMEOUT);
         } catch (ExecutionException | TimeoutException e) {
             return new RandomRun(seed, List.of("aborted: " + formatStackTrace(e)), List.of(), null);
         }
@@ -263,13 +265,13 @@ public record RandomRun(
         }
     }
 
-    private static String formatStackTrace(Exception exception) {
+    static String formatStackTrace(Exception exception) {
         StringWriter stackTrace = new StringWriter();
         exception.printStackTrace(new PrintWriter(stackTrace));
         return stackTrace.toString();
     }
 
-    private static SimulationSettings drawSettings(RandomGenerator random) {
+    static SimulationSettings drawSettings(RandomGenerator random) {
         NegotiationPolicy policy = new NegotiationPolicy(
                 random.nextInt(4) == 0
                         ? Baseline.findByName(drawElement(random, List.of(AddressingName.values())))

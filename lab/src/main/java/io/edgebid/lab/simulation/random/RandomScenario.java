@@ -239,7 +239,7 @@ final class RandomScenario {
                         : null,
                 null,
                 drawFeature(Feature.ORIGIN_LEASES, 0.7)
-                        ? drawElement(random, List.of(OnOriginUnreachable.values()))
+                        ? drawElement(random, List.of(OnOriginUnreachable.CONTINUE, OnOriginUnreachable.RETURN))
                         : null);
     }
 

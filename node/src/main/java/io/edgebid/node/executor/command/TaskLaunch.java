@@ -3,6 +3,7 @@ package io.edgebid.node.executor.command;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.protobuf.ByteString;
+import io.edgebid.core.model.TableIds;
 import io.edgebid.core.proto.Assignment;
 import io.edgebid.core.proto.DeviceSlots;
 import io.edgebid.node.config.Placeholders;
@@ -30,7 +31,10 @@ public record TaskLaunch(Assignment assignment, Model model, Allocation allocati
     /** Identifies the execution in the log. */
     public String formatName() {
         return "task %s of %s, token %d"
-                .formatted(assignment.getSpec().getId(), assignment.getOrigin(), assignment.getFencingToken());
+                .formatted(
+                        assignment.getSpec().getId(),
+                        TableIds.getSiteId(assignment.getOrigin()),
+                        assignment.getFencingToken());
     }
 
     Placeholders createPlaceholders() {
@@ -51,7 +55,7 @@ public record TaskLaunch(Assignment assignment, Model model, Allocation allocati
     public TaskInput createInput(String parameters, boolean withFencingToken) {
         return new TaskInput(
                 assignment.getSpec().getId(),
-                assignment.getOrigin(),
+                TableIds.getSiteId(assignment.getOrigin()),
                 assignment.getSpec().getModel(),
                 parameters,
                 withFencingToken ? assignment.getFencingToken() : null,

@@ -2,6 +2,7 @@ package io.edgebid.node.executor.control;
 
 import static java.util.Objects.requireNonNull;
 
+import io.edgebid.core.model.TableIds;
 import io.edgebid.core.proto.Assignment;
 import io.edgebid.core.proto.LogLines;
 import java.util.ArrayList;
@@ -86,7 +87,9 @@ public final class TaskLogs {
         private volatile List<RecentLines.Line> finalLines = List.of();
 
         private Entry(Assignment assignment, ProcessOutput output) {
-            this.key = new TaskKey(assignment.getOrigin(), assignment.getSpec().getId());
+            this.key = new TaskKey(
+                    TableIds.getSiteId(assignment.getOrigin()),
+                    assignment.getSpec().getId());
             this.machine = assignment.getMachine();
             this.fencingToken = assignment.getFencingToken();
             this.secrets = output.getSecrets();
