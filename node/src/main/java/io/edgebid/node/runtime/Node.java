@@ -429,6 +429,7 @@ public final class Node implements NodeService, PausableNode, FrameReceiver {
                 controller.setPreviousLeader(previousLeader.index());
             }
             uplink.recordDirectEnvelope();
+            slowLeaderMonitor.recordLeadership();
             leadership = new LeaderRuntime(
                     context, controller, log, replica, loop, this::sendAsLeader, observer, this::abandonTerm);
         }

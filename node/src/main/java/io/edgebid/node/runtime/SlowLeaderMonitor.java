@@ -26,6 +26,9 @@ final class SlowLeaderMonitor {
     /** Of the last eight samples. A pause or a few collections stall fewer. */
     private static final int MIN_STALL_COUNT = 4;
 
+    /** After stalls that began with this node's leadership, and so would follow that to a successor. */
+    private static final long OFFER_DELAY = Timing.fromMillis(30_000);
+
     private final EventLoop loop;
     private final BooleanSupplier isVoter;
     private final IntConsumer onSlow;
@@ -37,6 +40,9 @@ final class SlowLeaderMonitor {
 
     /** The first stall since the latest time without any. */
     private long firstStallNanos;
+
+    private long leadershipNanos = Timing.NEVER;
+    private long nextOfferNanos = Timing.NEVER;
 
     private boolean sampling;
     /** Since the latest time without stalls. */
@@ -64,6 +70,10 @@ final class SlowLeaderMonitor {
         });
     }
 
+    void recordLeadership() {
+        leadershipNanos = loop.nanoTime();
+    }
+
     boolean isProcessorAvailable() {
         return sampling && stalls == 0;
     }
@@ -82,6 +92,12 @@ final class SlowLeaderMonitor {
         stalls = (byte) (stalls << 1 | (stallNanos >= MIN_STALL ? 1 : 0));
         warned &= stalls != 0;
         if (Integer.bitCount(Byte.toUnsignedInt(stalls)) < MIN_STALL_COUNT) {
+            return;
+        }
+        if (firstStallNanos >= leadershipNanos && firstStallNanos - leadershipNanos < Byte.SIZE * SAMPLE_INTERVAL) {
+            nextOfferNanos = leadershipNanos + OFFER_DELAY;
+        }
+        if (loop.nanoTime() < nextOfferNanos) {
             return;
         }
         reportNanosByNode.forEach((node, reportNanos) -> {

@@ -57,6 +57,19 @@ class SlowLeaderMonitorTest implements EventLoop {
         assertThat(successors).isEmpty();
     }
 
+    @Test
+    void delaysItsOfferIfTheStallsBeganWithItsLeadership() {
+        monitor.recordLeadership();
+
+        runSamples(FIT_REPORT, 60, 20);
+        assertThat(successors).isEmpty();
+
+        for (int count = 0; count < 8; count++) {
+            runSamples(FIT_REPORT, 60, 20);
+        }
+        assertThat(successors).containsOnly(1);
+    }
+
     private void runSamples(WorkerReport report, int latenessMs, int workMs) {
         monitor.startSampling();
         for (int count = 0; count < 20; count++) {
