@@ -49,6 +49,7 @@ final class LocalNode {
     private LogPosition finalPosition = LogPosition.getDefaultInstance();
     private List<Integer> voters;
     private List<Integer> otherNodes;
+    private GroupSize targetSize;
     private long withdrawnUntilNanos = Long.MIN_VALUE;
     private boolean leaving;
 
@@ -66,6 +67,7 @@ final class LocalNode {
         this.maxSize = maxSize;
         this.site = site;
         this.otherNodes = listOtherNodes(id, site);
+        this.targetSize = maxSize.limitToSite(site);
         this.loop = new GuardedLoop(platform);
         this.store = new LogStore(platform.disk(), loop);
         this.endpoint = drawEndpoint(id, platform);
@@ -83,6 +85,7 @@ final class LocalNode {
     void replaceSite(Site newSite) {
         site = newSite;
         otherNodes = listOtherNodes(id, site);
+        targetSize = maxSize.limitToSite(site);
         if (!commitPoint.hasPosition()) {
             voters = maxSize.chooseVoters(site);
         }
@@ -176,7 +179,7 @@ final class LocalNode {
 
     /** Returns the size that the site's nodes allow. */
     GroupSize getTargetSize() {
-        return maxSize.limitToSite(site);
+        return targetSize;
     }
 
     boolean isLogOutdated() {

@@ -98,6 +98,10 @@ final class VoterReplacement {
 
     private Optional<Endpoint> chooseLearner() {
         boolean needed = needsVoter();
+        // Each status of a standby leads here, so the usual case must not visit them all.
+        if (!needed && (needsResize() || !hasCrowdedRack())) {
+            return Optional.empty();
+        }
         List<Integer> liveVoters = new ArrayList<>(List.of(local.getId().index()));
         leader.listResponsiveVoters().forEach(voter -> liveVoters.add(voter.node()));
         Membership membership = leader.getMembership();
@@ -107,7 +111,7 @@ final class VoterReplacement {
                         || membership.getResize().getNodesList().contains(standby.node()))
                 .filter(standby -> needed
                         ? !liveVoters.contains(standby.node())
-                        : !needsResize() && findCrowdedVoter(standby.node()).isPresent())
+                        : findCrowdedVoter(standby.node()).isPresent())
                 // A restarted voter comes first, since other sites are connected to its node.
                 .min(Comparator.comparing(
                                 (Endpoint standby) -> !local.getVoters().contains(standby.node()))
@@ -143,6 +147,12 @@ final class VoterReplacement {
         return local.getOtherNodes().size() == 1 && size == GroupSize.THREE && isComplete()
                 ? findFailedVoter().filter(voter -> !local.getOtherNodes().contains(voter.node()))
                 : Optional.empty();
+    }
+
+    private boolean hasCrowdedRack() {
+        List<Integer> voters = local.getVoters();
+        return voters.stream()
+                .anyMatch(voter -> local.getSite().countInDomain(voters, voter) > size.getFailureTolerance());
     }
 
     /** Returns a follower whose rack's failure would end the quorum, if {@code node} has a rack with fewer voters. */
