@@ -11,6 +11,7 @@ import io.edgebid.gateway.chat.ChatService;
 import io.edgebid.gateway.http.HttpFrontend;
 import io.edgebid.gateway.http.MemoryBudget;
 import io.edgebid.gateway.http.Routes;
+import io.edgebid.gateway.metrics.GatewayMetrics;
 import io.edgebid.gateway.protocol.Sockets;
 import io.edgebid.gateway.routing.Discovery;
 import io.edgebid.gateway.routing.Endpoints;
@@ -73,17 +74,20 @@ public final class GatewayServer implements AutoCloseable {
                 nodeHosts.stream().allMatch(Hosts::isLoopback));
         SiteClient site = new SiteClient(transport, access);
         directory = new TaskDirectory(site);
+        GatewayMetrics metrics = new GatewayMetrics();
+        metrics.registerGauge("site_reachable", "1 while the site answers.", () -> directory.isCurrent() ? 1 : 0);
         Routes routes = new Routes(
                 config.apiKeys(),
-                new ChatService(site, access.token(), directory, config.models()),
+                new ChatService(site, access.token(), directory, config.models(), metrics),
                 directory,
                 new Discovery(site, config.site()),
                 new TunnelServer(
                         Set.copyOf(requireNonNullElse(config.taskHosts(), nodeHosts)),
                         config.getFirstTaskPort(),
-                        config.getLastTaskPort()));
+                        config.getLastTaskPort()),
+                metrics);
         frontend = new HttpFrontend(
-                routes, new MemoryBudget(Runtime.getRuntime().maxMemory() / HEAP_FRACTION_DIVISOR), tls);
+                routes, new MemoryBudget(Runtime.getRuntime().maxMemory() / HEAP_FRACTION_DIVISOR), tls, metrics);
         try {
             httpListener = bindListener(loops, config.listen(), frontend::initializeChannel);
             for (var entry : requireNonNullElse(config.tcpAddresses(), Map.<String, String>of())

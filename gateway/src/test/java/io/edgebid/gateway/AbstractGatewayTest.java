@@ -89,6 +89,14 @@ abstract class AbstractGatewayTest {
         return fetchJson(request, expectedStatus).at("/error/code").asText();
     }
 
+    /** Returns the lines of {@code /metrics} without their common prefix. */
+    List<String> fetchMetrics(HttpRequest.Builder request) throws IOException, InterruptedException {
+        return client.send(request.build(), HttpResponse.BodyHandlers.ofLines())
+                .body()
+                .map(line -> line.replaceFirst("^edgebid_gateway_", ""))
+                .toList();
+    }
+
     static void waitUntil(Callable<Boolean> condition) throws Exception {
         while (!condition.call()) {
             Thread.sleep(5);

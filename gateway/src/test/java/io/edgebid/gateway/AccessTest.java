@@ -12,6 +12,7 @@ import java.net.Socket;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -49,6 +50,38 @@ class AccessTest extends AbstractGatewayTest {
         fetchJson(addKey(createRequest(gateway, "/v1/models/org%2Flarge"), "one"), 200);
         fetchJson(addKey(createRequest(gateway, "/v1/models/absent"), "one"), 404);
         fetchJson(createRequest(gateway, "/readyz"), 200);
+    }
+
+    @Test
+    void keyAtItsMaxTasksReusesAnIdleTaskOrIsRefused() throws Exception {
+        CountingServer server = addHost(true);
+        GatewayServer gateway = startGateway(
+                "token",
+                "api_keys: [{sha256: %s, max_tasks: 1}, {sha256: %s}, {sha256: %s, role: discovery}]"
+                        .formatted(computeDigest("limited"), computeDigest("other"), computeDigest("monitor")));
+        HttpRequest.Builder metrics = addKey(createRequest(gateway, "/metrics"), "monitor");
+        String taskMetric =
+                "tasks{key=\"%s\"} ".formatted(computeDigest("limited").substring(0, 12));
+        fetchJson(addKey(createChat(gateway, "first", "'max_tokens': 1"), "limited"), 200);
+        var open = client.sendAsync(
+                addKey(createChat(gateway, "second", "'max_tokens': 2"), "limited")
+                        .build(),
+                HttpResponse.BodyHandlers.discarding());
+        waitUntil(() -> server.requests.size() == 2);
+        HttpRequest.Builder third = createChat(gateway, "third", "'max_tokens': 1");
+
+        assertThat(fetchErrorCode(addKey(third, "limited"), 429)).isEqualTo("rate_limit_exceeded");
+        List<String> taskIds = site.listTaskIds();
+        assertThat(taskIds).hasSize(1);
+        fetchJson(addKey(third, "other"), 200);
+        assertThat(fetchMetrics(metrics)).contains(taskMetric + "1.0");
+        fetchJson(addKey(createRequest(gateway, "/metrics"), "other"), 403);
+
+        server.tokenPermits.release(2);
+        assertThat(open.join().statusCode()).isEqualTo(200);
+        site.endTask(taskIds.getFirst(), "completed");
+        waitUntil(() -> fetchMetrics(metrics).contains(taskMetric + "0.0"));
+        fetchJson(addKey(third, "limited"), 200);
     }
 
     @Test
@@ -102,6 +135,9 @@ class AccessTest extends AbstractGatewayTest {
         assertThatThrownBy(() -> startGateway("token", "api_keys:\n")).hasMessageContaining("api_keys");
         assertThatThrownBy(() -> startGateway("token", "models: {m: {priority: 10}}"))
                 .hasMessageContaining("models.m: priority");
+        assertThatThrownBy(() ->
+                        startGateway("token", "api_keys: [{sha256: %s, max_tasks: 0}]".formatted(computeDigest("one"))))
+                .hasMessageContaining("max_tasks");
         assertThatThrownBy(() -> startGateway("token", "peers: {b: {urls: ['http://127.0.0.1:1'], key_file: key}}"))
                 .hasMessageContaining("https://HOST:PORT");
     }

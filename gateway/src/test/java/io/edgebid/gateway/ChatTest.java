@@ -58,6 +58,29 @@ class ChatTest extends AbstractGatewayTest {
                 .isEqualTo(parseJson("{'prompt_tokens': 6, 'completion_tokens': 8, 'total_tokens': 14}"));
         assertThat(reply.done).isTrue();
         assertThat(winner.generatedCount).hasValue(5);
+        waitForMetric("requests_total{status=\"200\"} 1.0");
+        assertThat(fetchMetrics(createRequest(gateway, "/metrics")))
+                .contains("first_token_seconds_count 1", "reply_pause_seconds_count 1");
+    }
+
+    /** The gateway copies a token's text unparsed, and decodes it only for a continuation or a joined reply. */
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void textThatJsonEscapesSurvivesAMove(boolean streaming) throws Exception {
+        var response = client.sendAsync(
+                createChat(gateway, "escapes", "'max_tokens': 5, 'stream': " + streaming)
+                        .build(),
+                HttpResponse.BodyHandlers.ofString());
+        interruptAfter(3);
+
+        String text = response.join()
+                .body()
+                .lines()
+                .filter(line -> line.contains("{"))
+                .map(line -> Json.parse(line.substring(line.indexOf('{')).getBytes(UTF_8), JsonNode.class, line))
+                .flatMap(chunk -> chunk.findValuesAsText("content").stream())
+                .collect(Collectors.joining());
+        assertThat(text).isEqualTo(countTo(5).replace(" ", CountingServer.ESCAPED_SEPARATOR));
     }
 
     @Test
@@ -235,6 +258,7 @@ class ChatTest extends AbstractGatewayTest {
         reply.waitForEnd();
 
         assertThat(reply.chunks.getLast().at("/error/code").asText()).isEqualTo("task_cancelled");
+        waitForMetric("requests_total{status=\"503\"} 1.0");
     }
 
     @Test
@@ -246,6 +270,7 @@ class ChatTest extends AbstractGatewayTest {
             source.tokenPermits.release();
             return source.abortedCount.get() == 1;
         });
+        waitForMetric("requests_total{status=\"499\"} 1.0");
     }
 
     @Test
@@ -272,6 +297,7 @@ class ChatTest extends AbstractGatewayTest {
         source.tokenPermits.release(MANY);
         try (Socket socket = sendRawChat("large", tokenCount)) {
             waitUntil(() -> source.generatedCount.get() == tokenCount);
+            waitForMetric("requests_total{status=\"200\"} 1.0");
             String response = new String(socket.getInputStream().readAllBytes(), UTF_8);
 
             assertThat(response).endsWith("data: [DONE]\n\n");
@@ -303,6 +329,10 @@ class ChatTest extends AbstractGatewayTest {
                         .formatted(body.length(), body)
                         .getBytes(UTF_8));
         return socket;
+    }
+
+    private void waitForMetric(String line) throws Exception {
+        waitUntil(() -> fetchMetrics(createRequest(gateway, "/metrics")).contains(line));
     }
 
     private void interruptAfter(int tokenCount) throws Exception {

@@ -3,8 +3,10 @@ package io.edgebid.gateway;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.sun.net.httpserver.HttpExchange;
+import io.edgebid.api.json.Json;
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -14,6 +16,9 @@ import java.util.concurrent.atomic.AtomicInteger;
  * and its template trims a message. The user's last message selects a variant.
  */
 final class CountingServer extends LoopbackServer {
+    /** Starts each word of the variant {@code escapes}. */
+    static final String ESCAPED_SEPARATOR = "\r\n\"}\\\u0001\u00e9\ud83d\ude00";
+
     private static final int TURN_TOKEN_COUNT = 5;
 
     final List<ObjectNode> requests = new CopyOnWriteArrayList<>();
@@ -76,6 +81,7 @@ final class CountingServer extends LoopbackServer {
                                     .formatted(word);
                 case "reason" ->
                     "{'%s': '%s'}".formatted(firstNumber == 0 && index < 4 ? "reasoning_content" : "content", word);
+                case "escapes" -> Json.toText(Map.of("content", word.replace(" ", ESCAPED_SEPARATOR)));
                 case "large" -> "{'content': ' %s'}".formatted("x".repeat(999));
                 default -> "{'content': '%s'}".formatted(word);
             };

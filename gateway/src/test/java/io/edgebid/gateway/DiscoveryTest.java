@@ -6,8 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.sun.net.httpserver.HttpExchange;
 import io.edgebid.testing.Prerequisites;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
+import java.net.InetSocketAddress;
+import java.net.Socket;
 import java.net.URI;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
@@ -16,8 +16,11 @@ import java.nio.file.Path;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 
 /** The real Traefik and Prometheus follow a task that moves. */
+@EnabledOnOs(OS.LINUX)
 @Tag("slow")
 class DiscoveryTest extends AbstractGatewayTest {
     private static final Path TRAEFIK = Path.of("target/traefik/bin/traefik").toAbsolutePath();
@@ -38,8 +41,8 @@ class DiscoveryTest extends AbstractGatewayTest {
     void traefikRoutesHttpAndTcpToTheLatestExecution() throws Exception {
         Prerequisites.requireCondition(
                 Files.isExecutable(TRAEFIK), "traefik in gateway/target, where .ci/run installs it");
-        int httpPort = findFreePort();
-        int tcpPort = findFreePort();
+        int httpPort = reservePort();
+        int tcpPort = reservePort();
         Files.writeString(directory.resolve("routers.yaml"), """
                 http: {routers: {camera: {entryPoints: [web], rule: 'PathPrefix(`/`)', service: gate_2e7_40dock@http}}}
                 tcp: {routers: {camera: {entryPoints: [raw], rule: 'HostSNI(`*`)', service: gate_2e7_40dock@http}}}
@@ -63,7 +66,7 @@ class DiscoveryTest extends AbstractGatewayTest {
     @Test
     void prometheusScrapesTheLatestExecution() throws Exception {
         Prerequisites.requireProgram("prometheus");
-        int port = findFreePort();
+        int port = reservePort();
         Files.writeString(
                 directory.resolve("prometheus.yml"), """
                 scrape_configs:
@@ -124,9 +127,12 @@ class DiscoveryTest extends AbstractGatewayTest {
         });
     }
 
-    private static int findFreePort() throws IOException {
-        try (ServerSocket socket = new ServerSocket(0, 0, InetAddress.getLoopbackAddress())) {
-            return socket.getLocalPort();
-        }
+    /** While this socket is bound, Linux gives its port to no other but one that names it, with SO_REUSEADDR. */
+    private int reservePort() throws IOException {
+        Socket socket = new Socket();
+        resources.add(socket);
+        socket.setReuseAddress(true);
+        socket.bind(new InetSocketAddress("127.0.0.1", 0));
+        return socket.getLocalPort();
     }
 }

@@ -3,7 +3,6 @@ package io.edgebid.gateway.adapter;
 import io.edgebid.api.Sha256;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
-import io.netty.handler.ssl.SslProvider;
 import java.io.IOException;
 import java.math.BigInteger;
 import java.security.GeneralSecurityException;
@@ -40,7 +39,6 @@ public record AdapterCertificate(SslContext tls, String fingerprint) {
                             .build(new JcaContentSignerBuilder("SHA256withECDSA").build(keys.getPrivate())));
             return new AdapterCertificate(
                     SslContextBuilder.forServer(keys.getPrivate(), certificate)
-                            .sslProvider(SslProvider.JDK)
                             .protocols("TLSv1.3")
                             .build(),
                     HexFormat.of().formatHex(Sha256.createDigest().digest(certificate.getEncoded())));

@@ -219,6 +219,6 @@ final class ChatSession {
     }
 
     private static ByteBuf formatLine(ReplyEvent event) {
-        return Unpooled.copiedBuffer(Json.toBytes(event), LINE_FEED);
+        return Unpooled.copiedBuffer(event.formatLine(), LINE_FEED);
     }
 }

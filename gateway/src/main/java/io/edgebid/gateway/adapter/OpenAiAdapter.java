@@ -29,8 +29,8 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Runs conversations on an OpenAI-compatible server. It listens at each task's port, and a connection to any of them can
- * carry the replies of all its tasks. So a move seldom waits for a handshake.
+ * Runs conversations on an OpenAI-compatible server. All its tasks share one listener, and one connection can carry all their
+ * replies. So a move seldom waits for a handshake.
  */
 final class OpenAiAdapter implements Adapter {
     private static final int WARM_UP_REQUEST_COUNT = 3;
@@ -38,11 +38,12 @@ final class OpenAiAdapter implements Adapter {
     private final EventLoop loop = Sockets.createLoops(1).next();
     private final AdapterCertificate certificate = AdapterCertificate.generateCertificate();
     private final Map<String, ChatSession> sessionsById = new HashMap<>();
-    private final Map<String, Channel> listenersById = new HashMap<>();
     private final PrefillMeter prefills = new PrefillMeter(System::nanoTime);
     private final ChatServer server;
     private final NodeReports reports;
     private volatile @Nullable ServerProfile profile;
+    /** At the port of the first task, until no task is left. The node skips a port that is in use. */
+    private @Nullable ChannelFuture sharedListener;
 
     OpenAiAdapter(int serverPort, NodeReports reports) {
         this.server = new ChatServer(loop, serverPort);
@@ -79,7 +80,7 @@ final class OpenAiAdapter implements Adapter {
             case "prepare" -> openSession(instruction).prefillHistory(requireNonNullElse(instruction.checkpoint(), ""));
             case "start" -> {
                 openSession(instruction).startServing();
-                bindListener(id, requireNonNull(instruction.host()), requireNonNull(instruction.port()));
+                reportEndpoint(id, requireNonNull(instruction.host()), requireNonNull(instruction.port()));
             }
             case "checkpoint" -> {
                 if (sessionsById.containsKey(id)) {
@@ -91,8 +92,9 @@ final class OpenAiAdapter implements Adapter {
                 if (sessionsById.containsKey(id)) {
                     sessionsById.remove(id).stopServing();
                 }
-                if (listenersById.containsKey(id)) {
-                    var _ = listenersById.remove(id).close();
+                if (sessionsById.isEmpty() && sharedListener != null) {
+                    var _ = sharedListener.channel().close();
+                    sharedListener = null;
                 }
                 reports.sendReport("stopped", id);
             }
@@ -143,11 +145,10 @@ final class OpenAiAdapter implements Adapter {
                         channel -> initializeConnection(channel, Map.of("0", session)))
                 .syncUninterruptibly()
                 .channel();
-        AdapterEndpoint endpoint = new AdapterEndpoint(
-                "127.0.0.1", ((InetSocketAddress) listener.localAddress()).getPort(), "/0", certificate.fingerprint());
+        AdapterEndpoint endpoint = new AdapterEndpoint("127.0.0.1", getPort(listener), "/0", certificate.fingerprint());
         for (int count = 0; count < WARM_UP_REQUEST_COUNT; count++) {
             CompletableFuture<Integer> status = new CompletableFuture<>();
-            loop.execute(() -> new ReplyAttempt(0, _ -> {}, status::complete)
+            loop.execute(() -> new ReplyAttempt(0, _ -> {}, _ -> {}, status::complete)
                     .sendRequest(
                             new AdapterConnections(loop),
                             endpoint,
@@ -159,17 +160,26 @@ final class OpenAiAdapter implements Adapter {
         var _ = listener.close();
     }
 
-    private void bindListener(String id, String host, int port) {
-        ChannelFuture binding = Sockets.bindListener(
-                loop, new InetSocketAddress(host, port), channel -> initializeConnection(channel, sessionsById));
-        listenersById.put(id, binding.channel());
+    private static int getPort(Channel listener) {
+        return ((InetSocketAddress) listener.localAddress()).getPort();
+    }
+
+    private void reportEndpoint(String id, String host, int port) {
+        if (sharedListener == null || sharedListener.cause() != null) {
+            sharedListener = Sockets.bindListener(
+                    loop, new InetSocketAddress(host, port), channel -> initializeConnection(channel, sessionsById));
+        }
+        ChannelFuture binding = sharedListener;
         binding.addListener(_ -> {
             if (binding.isSuccess()) {
                 AdapterEndpoint endpoint = new AdapterEndpoint(
-                        host.contains(":") ? "[" + host + "]" : host, port, "/" + id, certificate.fingerprint());
+                        host.contains(":") ? "[" + host + "]" : host,
+                        getPort(binding.channel()),
+                        "/" + id,
+                        certificate.fingerprint());
                 reports.sendReport("ready", id, endpoint.formatEndpoint());
             } else {
-                reports.sendReport("failed", id, "cannot listen at port " + port + ": " + binding.cause());
+                reports.sendReport("failed", id, "cannot listen at the first task's port: " + binding.cause());
             }
         });
     }

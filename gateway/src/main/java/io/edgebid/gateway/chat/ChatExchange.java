@@ -16,6 +16,7 @@ import io.edgebid.gateway.protocol.ChoiceBuilder;
 import io.edgebid.gateway.protocol.ReplyAttempt;
 import io.edgebid.gateway.protocol.ReplyEvent;
 import io.edgebid.gateway.protocol.ReplyRequest;
+import io.edgebid.gateway.protocol.TextLine;
 import io.edgebid.gateway.routing.TaskDirectory;
 import io.edgebid.gateway.routing.TaskRoute;
 import io.netty.channel.EventLoop;
@@ -70,6 +71,10 @@ final class ChatExchange implements TaskDirectory.Watcher {
     private int retryDelayMs = MIN_RETRY_DELAY_MS;
     private long retryNanos = System.nanoTime();
     private long waitStartNanos = System.nanoTime();
+    /** No part has come since {@code pauseStartNanos}: the time of the request, or of an interruption. */
+    private boolean paused = true;
+
+    private long pauseStartNanos = System.nanoTime();
     private @Nullable Future<?> retryTimer;
     private @Nullable Future<?> keepAliveTimer;
     private boolean silent = true;
@@ -88,7 +93,7 @@ final class ChatExchange implements TaskDirectory.Watcher {
         this.response = response;
         this.loop = response.getLoop();
         this.writer = new ReplyWriter(request, replyId, response);
-        this.task = service.tasks.claimTask(request, 0);
+        this.task = service.tasks.claimFirstTask(request);
     }
 
     void startExchange() {
@@ -190,7 +195,7 @@ final class ChatExchange implements TaskDirectory.Watcher {
 
     /** Idle conversations must not keep a city's capacity from active ones. */
     private void useIdleTask() {
-        ConversationTasks.Task idleTask = service.tasks.claimIdleTask(request.model());
+        ConversationTasks.Task idleTask = service.tasks.claimIdleTask(request);
         if (idleTask != null) {
             switchTask(idleTask);
         } else if (tokenCount > 0) {
@@ -222,7 +227,7 @@ final class ChatExchange implements TaskDirectory.Watcher {
             return;
         }
         ownsUnreadyTask = false;
-        attempt = new ReplyAttempt(fencingToken, this::handleEvent, this::handleAttemptEnd);
+        attempt = new ReplyAttempt(fencingToken, this::handleText, this::handleEvent, this::handleAttemptEnd);
         attempt.sendRequest(
                 connections,
                 endpoint,
@@ -231,19 +236,19 @@ final class ChatExchange implements TaskDirectory.Watcher {
                 request.body());
     }
 
+    private void handleText(TextLine text) {
+        prefix.addText(text);
+        writer.writeText(text);
+        recordProgress(text.tokenCount());
+    }
+
     private void handleEvent(ReplyEvent event) {
         if (event.part() != null) {
             prefix.addDelta(event.part().delta());
-            tokenCount = requireNonNullElse(event.tokenCount(), tokenCount);
-            failureCount = 0;
-            retryDelayMs = MIN_RETRY_DELAY_MS;
-            silent = false;
             writer.writePart(event.part());
-            long sizeBytes = prefix.getSizeBytes() + writer.getUnsentBytes();
-            if (sizeBytes > ReplyRequest.MAX_REPLY_BYTES || !response.reserveMemory(sizeBytes)) {
-                failExchange(new ApiError(503, "overloaded", "the gateway has no memory for the rest of the reply"));
-            }
+            recordProgress(requireNonNullElse(event.tokenCount(), tokenCount));
         } else if (event.rest() != null) {
+            endPause();
             finishExchange();
             writer.writeRest(event.rest(), event.usage());
         } else if (event.error() != null) {
@@ -251,6 +256,30 @@ final class ChatExchange implements TaskDirectory.Watcher {
         } else if (event.interrupted() != null) {
             endAttempt(/* stopped= */ true);
             advanceExchange();
+        }
+    }
+
+    private void recordProgress(int newTokenCount) {
+        endPause();
+        tokenCount = newTokenCount;
+        failureCount = 0;
+        retryDelayMs = MIN_RETRY_DELAY_MS;
+        silent = false;
+        long sizeBytes = prefix.getSizeBytes() + writer.getUnsentBytes();
+        if (sizeBytes > ReplyRequest.MAX_REPLY_BYTES || !response.reserveMemory(sizeBytes)) {
+            failExchange(new ApiError(503, "overloaded", "the gateway has no memory for the rest of the reply"));
+        }
+    }
+
+    private void endPause() {
+        if (paused) {
+            paused = false;
+            long durationNanos = System.nanoTime() - pauseStartNanos;
+            if (tokenCount == 0) {
+                service.metrics.recordFirstToken(durationNanos);
+            } else {
+                service.metrics.recordPause(durationNanos);
+            }
         }
     }
 
@@ -290,6 +319,8 @@ final class ChatExchange implements TaskDirectory.Watcher {
             minFencingToken = attempt.fencingToken + (stopped ? 1 : 0);
             attempt = null;
             waitStartNanos = System.nanoTime();
+            pauseStartNanos = paused ? pauseStartNanos : waitStartNanos;
+            paused = true;
         }
     }
 

@@ -17,12 +17,17 @@ import java.util.function.Predicate;
  *
  * @param conversation the same at each turn of a conversation, and at every gateway
  */
-record ChatRequest(ByteBuffer body, String model, boolean streaming, boolean includesUsage, String conversation) {
+record ChatRequest(
+        ChatClient client,
+        ByteBuffer body,
+        String model,
+        boolean streaming,
+        boolean includesUsage,
+        String conversation) {
     private static final int CONVERSATION_LENGTH = 24;
     private static final int MAX_CHOICE_COUNT = 128;
 
-    /** {@code client} keeps the conversations of different API keys apart. */
-    static ChatRequest parseRequest(byte[] body, String client) {
+    static ChatRequest parseRequest(byte[] body, ChatClient client) {
         ObjectNode request;
         try {
             request = Json.parse(body, ObjectNode.class, "request body");
@@ -45,11 +50,12 @@ record ChatRequest(ByteBuffer body, String model, boolean streaming, boolean inc
         checkCount(request, "max_tokens", Integer.MAX_VALUE);
         checkCount(request, "max_completion_tokens", Integer.MAX_VALUE);
         return new ChatRequest(
+                client,
                 ByteBuffer.wrap(body),
                 request.path("model").asText(),
                 request.path("stream").asBoolean(),
                 request.path("stream_options").path("include_usage").asBoolean(),
-                identifyConversation(request, client));
+                identifyConversation(request, client.digest()));
     }
 
     /** Each turn repeats the messages up to the user's first one. */

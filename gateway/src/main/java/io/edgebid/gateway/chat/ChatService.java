@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.edgebid.api.MachineListing;
 import io.edgebid.api.json.Json;
 import io.edgebid.client.SiteClient;
+import io.edgebid.gateway.metrics.GatewayMetrics;
 import io.edgebid.gateway.protocol.AdapterConnections;
 import io.edgebid.gateway.protocol.ApiError;
 import io.edgebid.gateway.protocol.SessionParameters;
@@ -38,6 +39,7 @@ public final class ChatService {
     final SiteClient site;
     final TaskDirectory directory;
     final ConversationTasks tasks;
+    final GatewayMetrics metrics;
 
     private final SecretKeySpec secret;
     private final @Nullable Map<String, ChatModel> modelsByName;
@@ -45,16 +47,26 @@ public final class ChatService {
 
     /** Without {@code modelsByName}, a client may name any model of the city. */
     public ChatService(
-            SiteClient site, String siteToken, TaskDirectory directory, @Nullable Map<String, ChatModel> modelsByName) {
+            SiteClient site,
+            String siteToken,
+            TaskDirectory directory,
+            @Nullable Map<String, ChatModel> modelsByName,
+            GatewayMetrics metrics) {
         this.site = site;
         this.directory = directory;
         this.tasks = new ConversationTasks(directory);
         this.secret = new SecretKeySpec(siteToken.getBytes(UTF_8), MAC_ALGORITHM);
         this.modelsByName = modelsByName;
+        this.metrics = metrics;
+        metrics.registerGauge(
+                "tasks",
+                "Busy and idle tasks, by the start of their API key's sha256.",
+                "key",
+                tasks::countTasksByLabel);
     }
 
     /** Runs on the response's loop. Throws {@link ApiError.RequestException} for an invalid request. */
-    public void completeChat(byte[] body, String client, ClientResponse response) {
+    public void completeChat(byte[] body, ChatClient client, ClientResponse response) {
         if (body.length <= MAX_INLINE_PARSED_BYTES) {
             startExchange(ChatRequest.parseRequest(body, client), response);
             return;

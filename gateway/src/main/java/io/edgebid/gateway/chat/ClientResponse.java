@@ -1,15 +1,11 @@
 package io.edgebid.gateway.chat;
 
 import io.edgebid.gateway.protocol.ApiError;
-import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.EventLoop;
 
 /** The response to one request, on its connection's event loop. */
 public interface ClientResponse {
     EventLoop getLoop();
-
-    ByteBufAllocator getAllocator();
 
     /** Returns true also if the client has disconnected. */
     boolean hasEnded();
@@ -20,8 +16,11 @@ public interface ClientResponse {
     /** Returns false if the gateway cannot keep {@code sizeBytes} for this reply, beside its request. */
     boolean reserveMemory(long sizeBytes);
 
-    /** Sends server-sent events. {@code last} ends the response. */
-    void sendEvents(ByteBuf events, boolean last);
+    /** Sends server-sent events, which are the concatenation of {@code parts}. */
+    void sendEvents(byte[]... parts);
+
+    /** Ends the response. */
+    void sendLastEvents(byte[]... parts);
 
     /** Ends the response. */
     void sendJson(Object body);

@@ -8,7 +8,8 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.edgebid.api.json.Json;
 import io.edgebid.gateway.protocol.Choice;
 import io.edgebid.gateway.protocol.ChoiceBuilder;
-import io.netty.buffer.ByteBuf;
+import io.edgebid.gateway.protocol.TextLine;
+import java.io.ByteArrayOutputStream;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -20,6 +21,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class ReplyWriter {
     private static final byte[] CHUNK_END = "]}\n\n".getBytes(UTF_8);
+    private static final byte[] TEXT_START = "{\"index\":0,\"delta\":{\"content\":\"".getBytes(UTF_8);
+    private static final byte[] TEXT_END = "\"},\"logprobs\":null,\"finish_reason\":null}".getBytes(UTF_8);
 
     private final ChatRequest request;
     private final ClientResponse response;
@@ -45,13 +48,31 @@ final class ReplyWriter {
         return unsent == null ? 0 : unsent.getSizeBytes();
     }
 
+    void writeText(TextLine text) {
+        ChoiceBuilder backlog = findBacklog();
+        if (backlog == null) {
+            sendRoleOnce();
+            response.sendEvents(chunkStart, TEXT_START, text.escapedText(), TEXT_END, CHUNK_END);
+        } else {
+            backlog.addText(text);
+        }
+    }
+
     void writePart(Choice part) {
-        if (unsent == null && request.streaming() && response.isWritable()) {
+        ChoiceBuilder backlog = findBacklog();
+        if (backlog == null) {
             sendPart(part);
         } else {
-            unsent = unsent == null ? new ChoiceBuilder(0) : unsent;
-            unsent.addChoice(part);
+            backlog.addChoice(part);
         }
+    }
+
+    /** Returns null if the next part can be sent at once. */
+    private @Nullable ChoiceBuilder findBacklog() {
+        if (unsent == null && !(request.streaming() && response.isWritable())) {
+            unsent = new ChoiceBuilder(0);
+        }
+        return unsent;
     }
 
     void flushParts() {
@@ -65,7 +86,7 @@ final class ReplyWriter {
     /** Proxies close a stream that is silent for long. */
     void sendKeepAlive() {
         if (request.streaming() && response.isWritable()) {
-            response.sendEvents(response.getAllocator().buffer().writeBytes(":\n\n".getBytes(UTF_8)), false);
+            response.sendEvents(":\n\n".getBytes(UTF_8));
         }
     }
 
@@ -84,15 +105,23 @@ final class ReplyWriter {
     }
 
     private void sendPart(Choice part) {
-        ByteBuf events = response.getAllocator().buffer();
-        appendRoleOnce(events, 0);
-        response.sendEvents(appendChunk(events, part), false);
+        sendRoleOnce();
+        response.sendEvents(chunkStart, Json.toBytes(part), CHUNK_END);
+    }
+
+    private void sendRoleOnce() {
+        if (!roleSent) {
+            roleSent = true;
+            response.sendEvents(chunkStart, Json.toBytes(createRole(0)), CHUNK_END);
+        }
     }
 
     private void sendLastChunks(List<Choice> choices, @Nullable ObjectNode usage) {
-        ByteBuf events = response.getAllocator().buffer();
+        ByteArrayOutputStream events = new ByteArrayOutputStream();
         for (Choice choice : choices) {
-            appendRoleOnce(events, choice.index());
+            if (choice.index() > 0 || !roleSent) {
+                appendChunk(events, createRole(choice.index()));
+            }
             if (!choice.delta().isEmpty() || choice.logprobs() != null) {
                 appendChunk(events, new Choice(choice.index(), choice.delta(), choice.logprobs(), null));
             }
@@ -101,24 +130,19 @@ final class ReplyWriter {
         if (request.includesUsage() && usage != null) {
             header.set("usage", usage);
             header.putArray("choices");
-            events.writeCharSequence("data: " + Json.toText(header) + "\n\n", UTF_8);
+            events.writeBytes(("data: " + Json.toText(header) + "\n\n").getBytes(UTF_8));
         }
-        events.writeCharSequence("data: [DONE]\n\n", UTF_8);
-        response.sendEvents(events, true);
+        response.sendLastEvents(events.toByteArray(), "data: [DONE]\n\n".getBytes(UTF_8));
     }
 
-    private void appendRoleOnce(ByteBuf events, int index) {
-        if (index > 0 || !roleSent) {
-            roleSent = true;
-            appendChunk(
-                    events,
-                    new Choice(
-                            index, header.objectNode().put("role", "assistant").put("content", ""), null, null));
-        }
+    private Choice createRole(int index) {
+        return new Choice(index, header.objectNode().put("role", "assistant").put("content", ""), null, null);
     }
 
-    private ByteBuf appendChunk(ByteBuf events, Choice choice) {
-        return events.writeBytes(chunkStart).writeBytes(Json.toBytes(choice)).writeBytes(CHUNK_END);
+    private void appendChunk(ByteArrayOutputStream events, Choice choice) {
+        events.writeBytes(chunkStart);
+        events.writeBytes(Json.toBytes(choice));
+        events.writeBytes(CHUNK_END);
     }
 
     private void sendCompletion(List<Choice> choices, @Nullable ObjectNode usage) {

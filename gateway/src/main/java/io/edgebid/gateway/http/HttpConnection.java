@@ -67,7 +67,10 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
             return;
         }
         frontend.openRequestCount.incrementAndGet();
-        HttpExchange started = new HttpExchange(context, request, frontend.budget, () -> {
+        HttpExchange started = new HttpExchange(context, request, frontend.budget, status -> {
+            if (request.uri().startsWith("/v1/")) {
+                frontend.metrics.countRequest(status);
+            }
             frontend.openRequestCount.decrementAndGet();
             restartTimer(context);
         });

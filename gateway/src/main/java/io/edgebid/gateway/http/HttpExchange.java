@@ -7,7 +7,6 @@ import io.edgebid.api.json.Json;
 import io.edgebid.gateway.chat.ClientResponse;
 import io.edgebid.gateway.protocol.ApiError;
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
@@ -25,16 +24,20 @@ import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpServerCodec;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
+import java.util.function.IntConsumer;
 
 /** One request's response and its share of the memory budget. Confined to the connection's event loop. */
 final class HttpExchange implements ClientResponse {
     private static final String CRLF = "\r\n";
 
+    /** The status that nginx logs for a client that has disconnected. */
+    private static final int DISCONNECTED_STATUS = 499;
+
     private final ChannelHandlerContext context;
     private final ChannelHandlerContext codecContext;
     private final MemoryBudget.Reservation reservation;
     private final boolean chunked;
-    private final Runnable onEnded;
+    private final IntConsumer onEnded;
     private long requestBytes;
     private boolean keepsAlive;
     private boolean streaming;
@@ -43,7 +46,8 @@ final class HttpExchange implements ClientResponse {
     private Runnable onWritable = () -> {};
     private Runnable onDisconnected = () -> {};
 
-    HttpExchange(ChannelHandlerContext context, HttpRequest request, MemoryBudget budget, Runnable onEnded) {
+    /** {@code onEnded} gets the status of the result, even if an error ends a stream that began with 200. */
+    HttpExchange(ChannelHandlerContext context, HttpRequest request, MemoryBudget budget, IntConsumer onEnded) {
         this.context = context;
         this.codecContext = context.pipeline().context(HttpServerCodec.class);
         this.reservation = budget.new Reservation();
@@ -80,7 +84,7 @@ final class HttpExchange implements ClientResponse {
         if (!ended) {
             ended = true;
             onDisconnected.run();
-            onEnded.run();
+            onEnded.accept(DISCONNECTED_STATUS);
         }
         reservation.releaseMemory();
     }
@@ -88,11 +92,6 @@ final class HttpExchange implements ClientResponse {
     @Override
     public EventLoop getLoop() {
         return context.channel().eventLoop();
-    }
-
-    @Override
-    public ByteBufAllocator getAllocator() {
-        return context.alloc();
     }
 
     @Override
@@ -111,8 +110,7 @@ final class HttpExchange implements ClientResponse {
         onDisconnected = newOnDisconnected;
     }
 
-    @Override
-    public void sendEvents(ByteBuf events, boolean last) {
+    private void startStream() {
         if (!streaming) {
             streaming = true;
             HttpResponse response = new DefaultHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.OK);
@@ -125,26 +123,36 @@ final class HttpExchange implements ClientResponse {
             HttpUtil.setKeepAlive(response, keepsAlive);
             var _ = context.write(response);
         }
-        if (last) {
-            endResponse(context.writeAndFlush(new DefaultLastHttpContent(events)));
-        } else {
-            writeChunk(events);
-        }
+    }
+
+    @Override
+    public void sendLastEvents(byte[]... parts) {
+        endStream(HttpResponseStatus.OK.code(), parts);
+    }
+
+    private void endStream(int status, byte[]... parts) {
+        startStream();
+        endResponse(status, context.writeAndFlush(new DefaultLastHttpContent(Unpooled.wrappedBuffer(parts))));
     }
 
     /**
      * The path of every token. The HTTP encoder would make three buffers of a chunk. The flush waits for the loop's other
      * input, so a gateway that falls behind sends several tokens of a reply in one system call (journal/gateway.md).
      */
-    private void writeChunk(ByteBuf events) {
-        ByteBuf chunk = events;
-        if (chunked) {
-            String header = Integer.toHexString(events.readableBytes()) + CRLF;
-            chunk = context.alloc().ioBuffer(header.length() + events.readableBytes() + CRLF.length());
-            chunk.writeCharSequence(header, US_ASCII);
-            chunk.writeBytes(events).writeCharSequence(CRLF, US_ASCII);
-            events.release();
+    @Override
+    public void sendEvents(byte[]... parts) {
+        startStream();
+        int sizeBytes = 0;
+        for (byte[] part : parts) {
+            sizeBytes += part.length;
         }
+        String header = chunked ? Integer.toHexString(sizeBytes) + CRLF : "";
+        ByteBuf chunk = context.alloc().ioBuffer(header.length() + sizeBytes + CRLF.length());
+        chunk.writeCharSequence(header, US_ASCII);
+        for (byte[] part : parts) {
+            chunk.writeBytes(part);
+        }
+        chunk.writeCharSequence(chunked ? CRLF : "", US_ASCII);
         var _ = codecContext.write(chunk, codecContext.voidPromise());
         if (!flushScheduled) {
             flushScheduled = true;
@@ -159,41 +167,41 @@ final class HttpExchange implements ClientResponse {
 
     @Override
     public void sendJson(Object body) {
-        sendBody(HttpResponseStatus.OK, Json.toBytes(body));
+        sendBody(HttpResponseStatus.OK, HttpHeaderValues.APPLICATION_JSON, Json.toBytes(body));
     }
 
     @Override
     public void sendError(ApiError error) {
         if (streaming) {
-            sendEvents(
-                    Unpooled.copiedBuffer("data: ".getBytes(UTF_8), error.formatBody(), "\n\n".getBytes(UTF_8)), true);
+            endStream(error.status(), "data: ".getBytes(UTF_8), error.formatBody(), "\n\n".getBytes(UTF_8));
         } else {
-            sendBody(HttpResponseStatus.valueOf(error.status()), error.formatBody());
+            sendBody(HttpResponseStatus.valueOf(error.status()), HttpHeaderValues.APPLICATION_JSON, error.formatBody());
         }
     }
 
-    private void sendBody(HttpResponseStatus status, byte[] body) {
+    void sendBody(HttpResponseStatus status, CharSequence contentType, byte[] body) {
         if (ended) {
             return;
         }
         FullHttpResponse response =
                 new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, status, Unpooled.wrappedBuffer(body));
         response.headers()
-                .set(HttpHeaderNames.CONTENT_TYPE, HttpHeaderValues.APPLICATION_JSON)
+                .set(HttpHeaderNames.CONTENT_TYPE, contentType)
                 .setInt(HttpHeaderNames.CONTENT_LENGTH, body.length);
-        if (status.equals(HttpResponseStatus.SERVICE_UNAVAILABLE)) {
+        if (status.equals(HttpResponseStatus.SERVICE_UNAVAILABLE)
+                || status.equals(HttpResponseStatus.TOO_MANY_REQUESTS)) {
             response.headers().setInt(HttpHeaderNames.RETRY_AFTER, 1);
         } else if (status.equals(HttpResponseStatus.UNAUTHORIZED)) {
             response.headers().set(HttpHeaderNames.WWW_AUTHENTICATE, "Bearer");
         }
         HttpUtil.setKeepAlive(response, keepsAlive);
-        endResponse(context.writeAndFlush(response));
+        endResponse(status.code(), context.writeAndFlush(response));
     }
 
     /** The memory stays reserved until the client has read the response, or the connection's timeout has closed it. */
-    private void endResponse(ChannelFuture written) {
+    private void endResponse(int status, ChannelFuture written) {
         ended = true;
-        onEnded.run();
+        onEnded.accept(status);
         written.addListener(_ -> {
             reservation.releaseMemory();
             if (!keepsAlive) {

@@ -1,5 +1,6 @@
 package io.edgebid.gateway.http;
 
+import io.edgebid.gateway.metrics.GatewayMetrics;
 import io.netty.channel.Channel;
 import io.netty.channel.WriteBufferWaterMark;
 import io.netty.handler.codec.http.HttpDecoderConfig;
@@ -18,15 +19,21 @@ public final class HttpFrontend {
 
     final Routes routes;
     final MemoryBudget budget;
+    final GatewayMetrics metrics;
     final AtomicInteger openRequestCount = new AtomicInteger();
 
     private final @Nullable SslContext tls;
     private final AtomicInteger connectionCount = new AtomicInteger();
 
-    public HttpFrontend(Routes routes, MemoryBudget budget, @Nullable SslContext tls) {
+    public HttpFrontend(Routes routes, MemoryBudget budget, @Nullable SslContext tls, GatewayMetrics metrics) {
         this.routes = routes;
         this.budget = budget;
         this.tls = tls;
+        this.metrics = metrics;
+        metrics.registerGauge("connections", "Open HTTP connections.", connectionCount::get);
+        metrics.registerGauge(
+                "open_requests", "Requests that have not ended, this one included.", openRequestCount::get);
+        metrics.registerGauge("free_memory_bytes", "What further requests and replies may take.", budget::getFreeBytes);
     }
 
     public int getOpenRequestCount() {

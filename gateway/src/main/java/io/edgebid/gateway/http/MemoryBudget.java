@@ -13,6 +13,10 @@ public final class MemoryBudget {
         this.freeBytes = new AtomicLong(capacityBytes);
     }
 
+    long getFreeBytes() {
+        return freeBytes.get();
+    }
+
     /** The share of one request. Not thread-safe. */
     final class Reservation {
         private long reservedBytes;

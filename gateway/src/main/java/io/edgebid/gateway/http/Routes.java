@@ -3,8 +3,10 @@ package io.edgebid.gateway.http;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.edgebid.api.json.Json;
+import io.edgebid.gateway.chat.ChatClient;
 import io.edgebid.gateway.chat.ChatService;
 import io.edgebid.gateway.http.ApiKey.Role;
+import io.edgebid.gateway.metrics.GatewayMetrics;
 import io.edgebid.gateway.protocol.ApiError;
 import io.edgebid.gateway.protocol.SessionParameters;
 import io.edgebid.gateway.routing.Discovery;
@@ -13,6 +15,7 @@ import io.edgebid.gateway.tcp.TunnelServer;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import java.time.Instant;
 import java.util.List;
@@ -29,7 +32,8 @@ public final class Routes {
 
     private record Model(String id, String object, long created, String ownedBy) {}
 
-    private final @Nullable Map<String, Role> rolesByDigest;
+    private final @Nullable Map<String, ApiKey> keysByDigest;
+    private final GatewayMetrics metrics;
     private final ChatService chat;
     private final TaskDirectory directory;
     private final Discovery discovery;
@@ -42,9 +46,10 @@ public final class Routes {
             ChatService chat,
             TaskDirectory directory,
             Discovery discovery,
-            TunnelServer tunnels) {
-        this.rolesByDigest =
-                keys == null ? null : keys.stream().collect(Collectors.toMap(ApiKey::sha256, ApiKey::getRole));
+            TunnelServer tunnels,
+            GatewayMetrics metrics) {
+        this.metrics = metrics;
+        this.keysByDigest = keys == null ? null : keys.stream().collect(Collectors.toMap(ApiKey::sha256, key -> key));
         this.chat = chat;
         this.directory = directory;
         this.discovery = discovery;
@@ -62,7 +67,7 @@ public final class Routes {
         String route = path.startsWith(MODEL_PREFIX) ? MODEL_PREFIX : path;
         return switch (request.method() + " " + route) {
             case "POST /v1/chat/completions" -> {
-                String client = authorizeRequest(request, Role.CHAT);
+                ChatClient client = authorizeRequest(request, Role.CHAT);
                 yield body -> chat.completeChat(body, client, exchange);
             }
             case "GET /v1/models" -> {
@@ -87,6 +92,10 @@ public final class Routes {
                 var _ = authorizeRequest(request, Role.DISCOVERY);
                 yield _ -> sendResult(exchange, discovery.createTraefikConfig());
             }
+            case "GET /metrics" -> {
+                var _ = authorizeRequest(request, Role.DISCOVERY);
+                yield _ -> exchange.sendBody(HttpResponseStatus.OK, GatewayMetrics.CONTENT_TYPE, metrics.formatText());
+            }
             case "GET /readyz" ->
                 _ -> sendResult(
                         exchange,
@@ -109,9 +118,8 @@ public final class Routes {
         }
     }
 
-    /** Returns a text that tells the clients with different keys apart. */
-    private String authorizeRequest(HttpRequest request, Role requiredRole) {
-        if (rolesByDigest == null) {
+    private ChatClient authorizeRequest(HttpRequest request, Role requiredRole) {
+        if (keysByDigest == null) {
             // Any web page can make a browser send a request to loopback.
             if (requiredRole == Role.PEER
                     || request.headers().contains(HttpHeaderNames.ORIGIN)
@@ -119,23 +127,23 @@ public final class Routes {
                 throw new ApiError(403, "forbidden", "a gateway without api_keys serves no browser and no peer")
                         .toException();
             }
-            return "";
+            return ChatClient.LOCAL;
         }
         String header = request.headers().get(HttpHeaderNames.AUTHORIZATION, "");
         String digest = header.regionMatches(/* ignoreCase= */ true, 0, BEARER_PREFIX, 0, BEARER_PREFIX.length())
                 ? SessionParameters.computeDigest(
                         header.substring(BEARER_PREFIX.length()).strip())
                 : "";
-        Role role = rolesByDigest.get(digest);
-        if (role == null) {
+        ApiKey key = keysByDigest.get(digest);
+        if (key == null) {
             throw new ApiError(401, "invalid_api_key", "the header Authorization must be Bearer and a valid API key")
                     .toException();
         }
-        if (role != requiredRole) {
+        if (key.getRole() != requiredRole) {
             throw new ApiError(403, "forbidden", "this route needs a key with the role " + Json.toText(requiredRole))
                     .toException();
         }
-        return digest;
+        return key.toClient();
     }
 
     private Object describeModels(List<String> names) {

@@ -7,7 +7,6 @@ import io.netty.handler.codec.http2.Http2StreamChannelBootstrap;
 import io.netty.handler.codec.http2.Http2StreamFrameToHttpObjectCodec;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
-import io.netty.handler.ssl.SslProvider;
 import io.netty.handler.ssl.util.FingerprintTrustManagerFactory;
 import io.netty.util.concurrent.Future;
 import io.netty.util.concurrent.Promise;
@@ -69,7 +68,6 @@ public final class AdapterConnections {
     private static SslContext createTls(String fingerprint) {
         try {
             return SslContextBuilder.forClient()
-                    .sslProvider(SslProvider.JDK)
                     .protocols("TLSv1.3")
                     .trustManager(FingerprintTrustManagerFactory.builder("SHA-256")
                             .fingerprints(fingerprint)

@@ -5,6 +5,8 @@ import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.node.POJONode;
+import io.edgebid.api.json.Json;
+import java.io.ByteArrayOutputStream;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -21,6 +23,8 @@ public final class ChoiceBuilder {
     private @Nullable ObjectNode logprobs;
     private @Nullable String finishReason;
     private long sizeBytes;
+    /** Follows the content of {@code delta}: the start of a JSON string. Most replies never need it decoded. */
+    private @Nullable ByteArrayOutputStream escapedText;
 
     public ChoiceBuilder(int index) {
         this.index = index;
@@ -36,20 +40,45 @@ public final class ChoiceBuilder {
     }
 
     public void addDelta(ObjectNode part) {
+        decodeText();
         mergeObject(delta, part);
     }
 
+    public void addText(TextLine text) {
+        if (escapedText == null) {
+            escapedText = new ByteArrayOutputStream();
+            escapedText.write('"');
+        }
+        escapedText.writeBytes(text.escapedText());
+    }
+
     public Choice build() {
+        decodeText();
         return new Choice(index, delta, logprobs, finishReason);
     }
 
     public CharSequence getContent() {
+        decodeText();
+        return getContent(delta);
+    }
+
+    /** {@code delta} is that of a built choice. */
+    static CharSequence getContent(ObjectNode delta) {
         return delta.get("content") instanceof POJONode text ? (StringBuilder) text.getPojo() : "";
     }
 
     /** Returns an estimate of the heap that the choice takes. */
     public long getSizeBytes() {
-        return sizeBytes;
+        return sizeBytes + (escapedText == null ? 0 : (long) Character.BYTES * escapedText.size());
+    }
+
+    private void decodeText() {
+        if (escapedText != null) {
+            escapedText.write('"');
+            JsonNode text = Json.parse(escapedText.toByteArray(), JsonNode.class, "the adapter's text");
+            escapedText = null;
+            mergeObject(delta, delta.objectNode().set("content", text));
+        }
     }
 
     private void mergeObject(ObjectNode target, JsonNode part) {

@@ -20,6 +20,7 @@ public final class ReplyAttempt implements ResponseLines.Listener {
 
     public final long fencingToken;
 
+    private final Consumer<TextLine> onText;
     private final Consumer<ReplyEvent> onEvent;
     private final IntConsumer onEnd;
     private @Nullable Future<Http2StreamChannel> stream;
@@ -27,8 +28,9 @@ public final class ReplyAttempt implements ResponseLines.Listener {
     private boolean closed;
 
     /** {@code onEnd} gets the adapter's HTTP status, or 0 without one, unless the attempt was closed first. */
-    public ReplyAttempt(long fencingToken, Consumer<ReplyEvent> onEvent, IntConsumer onEnd) {
+    public ReplyAttempt(long fencingToken, Consumer<TextLine> onText, Consumer<ReplyEvent> onEvent, IntConsumer onEnd) {
         this.fencingToken = fencingToken;
+        this.onText = onText;
         this.onEvent = onEvent;
         this.onEnd = onEnd;
     }
@@ -88,7 +90,13 @@ public final class ReplyAttempt implements ResponseLines.Listener {
 
     @Override
     public void onLine(byte[] line) {
-        if (!closed) {
+        if (closed) {
+            return;
+        }
+        TextLine text = TextLine.parseLine(line);
+        if (text != null) {
+            onText.accept(text);
+        } else {
             onEvent.accept(Json.parse(line, ReplyEvent.class, "the adapter's event", Json.UnknownKeys.IGNORE));
         }
     }

@@ -1,6 +1,7 @@
 package io.edgebid.gateway.protocol;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.edgebid.api.json.Json;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -34,5 +35,19 @@ public record ReplyEvent(
 
     public static ReplyEvent ofError(ApiError error) {
         return new ReplyEvent(null, null, null, null, error, null);
+    }
+
+    /** Returns the line without its terminator. */
+    public byte[] formatLine() {
+        if (part != null
+                && tokenCount != null
+                && part.logprobs() == null
+                && part.delta().size() == 1) {
+            CharSequence content = ChoiceBuilder.getContent(part.delta());
+            if (!content.isEmpty()) {
+                return TextLine.formatLine(tokenCount, content);
+            }
+        }
+        return Json.toBytes(this);
     }
 }

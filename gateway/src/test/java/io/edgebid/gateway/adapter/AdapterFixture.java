@@ -1,10 +1,6 @@
 package io.edgebid.gateway.adapter;
 
 import io.edgebid.api.HttpCalls;
-import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.util.function.Consumer;
 
 /** A loaded adapter in this JVM, which a test instructs as a node would. */
@@ -18,16 +14,9 @@ public final class AdapterFixture {
         adapter.waitUntilLoaded();
     }
 
+    /** The adapter binds port 0, since another process could take a port that was only found free. */
     public synchronized void sendInstruction(String op, long id, String parameters, String checkpoint) {
-        adapter.handleInstruction(new Instruction(
-                op, Long.toString(id), "gate/7", "a", parameters, id, "127.0.0.1", findFreePort(), checkpoint));
-    }
-
-    private static int findFreePort() {
-        try (ServerSocket socket = new ServerSocket(0, 0, InetAddress.getLoopbackAddress())) {
-            return socket.getLocalPort();
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
+        adapter.handleInstruction(
+                new Instruction(op, Long.toString(id), "gate/7", "a", parameters, id, "127.0.0.1", 0, checkpoint));
     }
 }

@@ -1,0 +1,2 @@
+/** What a gateway exports to Prometheus. */
+package io.edgebid.gateway.metrics;
