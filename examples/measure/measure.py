@@ -76,8 +76,11 @@ class CameraObserver(Observer):
         clip = self.arguments.dir / "clip.mp4"
         if not clip.exists():
             subprocess.run([EXAMPLES / "camera/generate-clip", clip], check=True)
-        with socket.create_server(("127.0.0.1", 0)) as probe:
-            port = probe.getsockname()[1]
+        # It keeps the port from other programs. It does not listen, so the gateway can bind the port too.
+        reservation = self.cleanup.enter_context(socket.socket())
+        reservation.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+        reservation.bind(("127.0.0.1", 0))
+        port = reservation.getsockname()[1]
         self.start_gateway("--tcp", f"{task_id}=127.0.0.1:{port}")
         self.start_program(sys.executable, EXAMPLES / "camera/sender.py", clip, "127.0.0.1", str(port))
         return task_id
@@ -173,15 +176,17 @@ async def measure_steps(observers, arguments):
         city.task_ids.append(await observer.start_stream(city, fields, machine))
     moves_in_stream = []
     recorder = asyncio.create_task(city.record_executions(lambda: moves_in_stream.append(observers[0].is_streaming())))
+    await wait_until("the first execution is recorded", lambda: city.executions)
     await asyncio.gather(*map(collect_arrivals, observers))
     moves_in_stream.clear()
     for name in arguments.steps:
         observers[0].allows_state_loss = name in FAULTS
         async for phase in (MOVES | FAULTS)[name](city):
-            streams = await asyncio.gather(*map(collect_arrivals, observers))
+            # A move that begins by itself while the streams settle, such as a return, belongs to the next phase.
             counts = {"move_count": len(moves_in_stream), "mid_stream_move_count": sum(moves_in_stream)}
-            print(json.dumps({"example": arguments.example, "phase": phase, **counts, **summarize_streams(streams)}), flush=True)
             moves_in_stream.clear()
+            streams = await asyncio.gather(*map(collect_arrivals, observers))
+            print(json.dumps({"example": arguments.example, "phase": phase, **counts, **summarize_streams(streams)}), flush=True)
     recorder.cancel()
     return city
 

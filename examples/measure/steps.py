@@ -209,6 +209,8 @@ async def cut_off_origin(city):
 
 async def kill_host(city):
     await city.request_offload()
+    # Otherwise the task could return before it has restarted at its host.
+    await city.call_origin("POST", "/v1/site/drain")
     yield "offload"
     task = await city.call_origin("GET", f"/v1/tasks/{city.task_id}")
     node = next(node for node in city.manifest["nodes"] if node["site"] == task["site"] and task["machine"] in node["machines"])
@@ -216,6 +218,7 @@ async def kill_host(city):
     await city.stop_node(node, signal.SIGKILL)
     await wait_until(f"{city.task_id} has restarted", lambda: len(city.executions) > known_count)
     yield "host kill"
+    await city.call_origin("DELETE", "/v1/site/drain")
     await city.start_node(node)
     await city.wait_for_return()
     yield "return"

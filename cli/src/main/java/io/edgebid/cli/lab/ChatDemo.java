@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.edgebid.api.EventFilter;
 import io.edgebid.api.EventType;
 import io.edgebid.api.ExitCodes;
+import io.edgebid.api.Outcome;
 import io.edgebid.api.TaskEvent;
 import io.edgebid.api.json.Json;
 import io.edgebid.cli.operations.DashboardCommand;
@@ -50,6 +51,7 @@ import java.util.stream.Stream;
 final class ChatDemo {
     private static final String ORIGIN = "harbor";
     private static final int SHED_DELAY_MS = 2000;
+    private static final int RETRY_DELAY_MS = 200;
     private static final int LOAD_TIMEOUT_S = 120;
 
     private static final String SITE = """
@@ -158,8 +160,18 @@ final class ChatDemo {
             text.printf(streaming ? " [moved to %2$s]" : "%s moved to %s%n", event.task(), event.site());
             text.flush();
         } else if (event.type() == EventType.READY && Objects.equals(event.site(), ORIGIN)) {
-            var _ = shedTimer.schedule(() -> origin.shedTasks(1).join(), SHED_DELAY_MS, TimeUnit.MILLISECONDS);
+            scheduleShed(origin, SHED_DELAY_MS);
         }
+    }
+
+    /** A city that has just started refuses a move until it has measured its link. */
+    private void scheduleShed(SiteClient origin, int delayMs) {
+        Runnable shed = () -> {
+            if (origin.shedTasks(1).join().countOutcomes(Outcome.REFUSED) > 0) {
+                scheduleShed(origin, RETRY_DELAY_MS);
+            }
+        };
+        var _ = shedTimer.schedule(shed, delayMs, TimeUnit.MILLISECONDS);
     }
 
     /** Knows nothing of the city: it is one HTTP request, as from any OpenAI client. */
