@@ -97,6 +97,7 @@ One file for each key decision: the problem, the options with their numbers, and
 - [What `site recover` may lose](forced-recovery.md)
 - [Running a city at full size](full-size-runs.md)
 - [The gateway and the adapters](gateway.md)
+- [A token's path through the gateway](gateway-token-path.md)
 - [Work that follows changes](idle-leader.md)
 - [Images, artifacts and models through the API](images.md)
 - [What a launch costs](launch-cost.md)

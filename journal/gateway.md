@@ -49,10 +49,10 @@ nginx and the direct path had 9,900 streams, since a process could open only 20,
 
 "Lost" is a run whose line was cut from the output. Its next phase had a p50 of 14 s, so it had collapsed like the first run above it. The two changes were not measured apart.
 
-**The target of 2 ms at p99 is missed, and this host cannot show whether it can be met.** Its hypervisor withheld 250 to 1,370 core-seconds in each run of 130 to 180 s, most in the two that collapsed.
+**This host could not show whether the target of 2 ms at p99 can be met.** Its hypervisor withheld 250 to 1,370 core-seconds in each run of 130 to 180 s, most in the two that collapsed.
 nginx needs 28 µs of processor time for a token, for little more than a read and a write. The gateway needs 38 to 41 µs, and about 24 µs once it is behind and joins writes.
-Where the count is under 300,000, the generator itself fell behind, so those delays are too low. The next step is a run on dedicated hardware, with the clients on another machine.
-A profile at 2,500 streams had no method above 8%. What is left to try is Netty's epoll transport, BoringSSL, and passing a token's JSON through unparsed.
+Where the count is under 300,000, the generator itself fell behind, so those delays are too low.
+A profile at 2,500 streams had no method above 8%. [The next attempt](gateway-token-path.md) met the target.
 
 In all nine runs, 30% of the streams then moved in 10 s, and **no stream failed, or lost or repeated a token**. With a cutover of 50 ms, the pause's p99 was 184 to 258 ms in the four runs on 16 cores that had not collapsed, and 1.1 to 4.1 s on 8 cores.
 In the worst run, 39 streams had no token yet when it ended. In a collapse, pings go unanswered for seconds, connections to adapters close, and thousands of replies start again at once. They all continue, but that adds to the load.
@@ -65,5 +65,5 @@ In the worst run, 39 streams had no token yet when it ended. In a collapse, ping
 ## Left open
 
 - vLLM and DeepStream are only read from their documentation. No real model has made a tool call through a move: that is tested with a scripted server.
-- The gateway has no metrics of its own, and no quota for a key.
+- A key's `max_tasks` counts at each gateway alone, and from its start. A count for the site would need the key in each task's row.
 - Without `models`, `/v1/models` lists whatever the site has in memory, including models that are not chats.

@@ -1,10 +1,14 @@
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import io.edgebid.api.ClientConfig;
 import io.edgebid.api.PlacementAnswer;
 import io.edgebid.api.json.Json;
+import io.edgebid.cli.site.SiteOptions;
+import io.edgebid.client.ClientTransport;
+import io.edgebid.client.SiteClient;
 import io.edgebid.gateway.adapter.AdapterCertificate;
 import io.edgebid.gateway.protocol.AdapterEndpoint;
 import io.edgebid.gateway.protocol.Http2Pipelines;
@@ -23,20 +27,23 @@ import io.netty.handler.codec.http.*;
 import io.netty.handler.codec.http2.Http2StreamFrameToHttpObjectCodec;
 import java.util.concurrent.*;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import org.HdrHistogram.Histogram;
 import org.HdrHistogram.Recorder;
 
 /*
- * Usage: java -cp 'cli/target/lib/*' tools/measure/GatewayLoad.java gateway|nginx|direct STREAM_COUNT PROXY_CORES NEW_DIRECTORY
+ * Usage: tools/measure/gateway-load, which documents the arguments. With "server PORT", this is a city's model server.
  *
- * Streams 30 tokens a second to each client through a proxy, which runs on PROXY_CORES. This process is the clients, the site
- * and its adapters, so each token's delay is read from one clock. With a gateway, 30% of the streams then move in 10 s.
+ * This process is the clients and, except in a city, the site and its adapters. A token holds its time on the host's clock.
  */
-static final int TOKEN_INTERVAL_MS = 33;
+static final int TOKEN_INTERVAL_MS = Integer.getInteger("tokenIntervalMs", 33);
 static final int ADAPTER_COUNT = 20;
-static final int WARM_UP_S = 15;
+static final int WARM_UP_S = 10;
 static final int PHASE_S = 10;
 static final int CUTOVER_MS = 50;
+static final int MOVED_PERCENT = 30;
+static final int SHED_COUNT = 100;
+static final int TASKS_PER_SERVER = 500;
 static final String CHUNK_START = "data: {\"id\":\"chatcmpl-00000000000000000000000000000000\",\"object\":\"chat.completion.chunk\","
         + "\"created\":1800000000,\"model\":\"m\",\"choices\":[{\"index\":0,\"delta\":{\"content\":\"";
 
@@ -50,35 +57,50 @@ final BlockingQueue<Object> events = new LinkedBlockingQueue<>();
 final AtomicInteger lastToken = new AtomicInteger();
 final AtomicInteger streamingCount = new AtomicInteger();
 final AtomicInteger failureCount = new AtomicInteger();
+final AtomicInteger continuedCount = new AtomicInteger();
+final Map<Integer, AtomicLong> lastNanosByClient = new ConcurrentHashMap<>();
 final Recorder delaysUs = new Recorder(3);
 final Recorder pausesMs = new Recorder(3);
 
 void main(String[] arguments) throws Exception {
+    String mode = arguments[0];
+    serverLoops.forEach(loop -> startWheel((EventLoop) loop));
+    if (mode.equals("server")) {
+        startPlainServer(Integer.parseInt(arguments[1]));
+        Thread.currentThread().join();
+    }
     int streamCount = Integer.parseInt(arguments[1]);
     Path directory = Files.createDirectory(Path.of(arguments[3]).toAbsolutePath());
-    serverLoops.forEach(loop -> startWheel((EventLoop) loop));
     int port = findFreePort();
-    List<String> command = switch (arguments[0]) {
+    List<String> command = switch (mode) {
         case "gateway" -> prepareGateway(directory, port);
+        case "city" -> startCity(directory, port, streamCount);
         case "nginx" -> prepareNginx(directory, port, arguments[2]);
-        default -> List.of("sleep", "infinity");
+        case "direct" -> List.of("sleep", "infinity");
+        default -> throw new IllegalArgumentException("the mode must be gateway, city, nginx or direct, got " + mode);
     };
     Process proxy = new ProcessBuilder(Stream.concat(Stream.of("taskset", "-c", arguments[2]), command.stream()).toList())
             .redirectErrorStream(true).redirectOutput(directory.resolve("proxy.log").toFile()).start();
     boolean passed;
     try {
-        Thread.sleep(5000);
-        int target = arguments[0].equals("direct") ? startPlainServer() : port;
+        int target = mode.equals("direct") ? startPlainServer(0) : port;
+        waitForListener(target, proxy);
         for (int index = 0; index < streamCount; index++) {
             startClient(target, index);
-            Thread.sleep(1);
+            Thread.sleep(Duration.ofNanos(mode.equals("city") ? 2_000_000 : 400_000));
         }
         Thread.sleep(Duration.ofSeconds(WARM_UP_S));
-        measurePhase(arguments[0] + " steady", proxy, List.of());
-        if (arguments[0].equals("gateway")) {
-            measurePhase("gateway moves", proxy, List.copyOf(pathsByTask.keySet()).subList(0, pathsByTask.size() * 3 / 10));
+        measurePhase(mode + " steady", proxy, PHASE_S);
+        int movedCount = streamCount * MOVED_PERCENT / 100;
+        boolean moves = mode.equals("gateway") || mode.equals("city");
+        if (moves) {
+            scheduleMoves(movedCount, mode.equals("city") ? directory.resolve("city") : null);
+            measurePhase(mode + " moves", proxy, PHASE_S + 2);
         }
-        passed = failureCount.get() == 0 && streamingCount.get() == streamCount;
+        long stalledCount = lastNanosByClient.values().stream().filter(nanos -> System.nanoTime() - nanos.get() > 1e9).count();
+        passed = failureCount.get() == 0 && streamingCount.get() == streamCount && stalledCount == 0
+                && continuedCount.get() >= (moves ? movedCount : 0);
+        System.out.printf("%s: %d continued, %d without a token for 1 s%n", passed ? "passed" : "FAILED", continuedCount.get(), stalledCount);
     } finally {
         proxy.descendants().forEach(ProcessHandle::destroyForcibly);
         proxy.destroyForcibly();
@@ -86,24 +108,55 @@ void main(String[] arguments) throws Exception {
     System.exit(passed ? 0 : 1);
 }
 
-void measurePhase(String name, Process proxy, List<String> movedTasks) throws InterruptedException {
+void waitForListener(int port, Process proxy) throws Exception {
+    while (proxy.isAlive()) {
+        try (Socket _ = new Socket(InetAddress.getLoopbackAddress(), port)) {
+            return;
+        } catch (ConnectException _) {
+            Thread.sleep(100);
+        }
+    }
+    throw new IOException("the proxy has exited; see proxy.log");
+}
+
+/** Spreads the moves over one phase. Without {@code cityDirectory}, this process plays them. */
+void scheduleMoves(int movedCount, Path cityDirectory) throws IOException {
+    int stepCount = cityDirectory == null ? movedCount : SHED_COUNT;
+    List<String> tasks = List.copyOf(pathsByTask.keySet());
+    IntConsumer step = index -> moveTask(tasks.get(index));
+    if (cityDirectory != null) {
+        ClientConfig city = ClientConfig.read(cityDirectory);
+        SiteClient origin = new SiteClient(ClientTransport.createWithoutWarmUp(1), SiteOptions.readSite(city, city.getSite("a")));
+        step = _ -> origin.shedTasks(Math.ceilDiv(movedCount, SHED_COUNT));
+    }
+    for (int index = 0; index < stepCount; index++) {
+        int stepIndex = index;
+        IntConsumer action = step;
+        clientLoops.schedule(() -> action.accept(stepIndex), 1000L * PHASE_S * index / stepCount, TimeUnit.MILLISECONDS);
+    }
+}
+
+void measurePhase(String name, Process proxy, int durationS) throws Exception {
     delaysUs.reset();
     pausesMs.reset();
     double startCpuS = readCpuSeconds(proxy);
+    double startStealS = readStealSeconds();
     long startNanos = System.nanoTime();
-    for (int index = 0; index < movedTasks.size(); index++) {
-        String task = movedTasks.get(index);
-        clientLoops.schedule(() -> moveTask(task), 1000L * PHASE_S * index / movedTasks.size(), TimeUnit.MILLISECONDS);
-    }
-    Thread.sleep(Duration.ofSeconds(PHASE_S + 1));
+    Thread.sleep(Duration.ofSeconds(durationS));
     double elapsedS = (System.nanoTime() - startNanos) / 1e9;
     Histogram delays = delaysUs.getIntervalHistogram();
     Histogram pauses = pausesMs.getIntervalHistogram();
-    System.out.printf("%s: %d streams, %d failed, %.0f tokens/s, delay p50 %.2f p99 %.2f max %.0f ms, proxy %.2f cores, "
-                    + "%d of %d moves continued, pause p50 %d p99 %d ms%n",
+    System.out.printf("%s: %d streams, %d failed, %.0f tokens/s, delay p50 %.2f p90 %.2f p99 %.2f max %.0f ms, proxy %.2f cores, steal %.2f cores",
             name, streamingCount.get(), failureCount.get(), delays.getTotalCount() / elapsedS, delays.getValueAtPercentile(50) / 1e3,
-            delays.getValueAtPercentile(99) / 1e3, delays.getMaxValue() / 1e3, (readCpuSeconds(proxy) - startCpuS) / elapsedS,
-            pauses.getTotalCount(), movedTasks.size(), pauses.getValueAtPercentile(50), pauses.getValueAtPercentile(99));
+            delays.getValueAtPercentile(90) / 1e3, delays.getValueAtPercentile(99) / 1e3, delays.getMaxValue() / 1e3,
+            (readCpuSeconds(proxy) - startCpuS) / elapsedS, (readStealSeconds() - startStealS) / elapsedS);
+    System.out.println(pauses.getTotalCount() == 0 ? "" : ", %d pauses: p50 %d p99 %d max %d ms".formatted(
+            pauses.getTotalCount(), pauses.getValueAtPercentile(50), pauses.getValueAtPercentile(99), pauses.getMaxValue()));
+}
+
+/** The time that a hypervisor has withheld from this host's processors. */
+double readStealSeconds() throws IOException {
+    return Long.parseLong(Files.readAllLines(Path.of("/proc/stat")).getFirst().split(" +")[8]) / 100.0;
 }
 
 double readCpuSeconds(Process proxy) {
@@ -127,7 +180,6 @@ void startWheel(EventLoop loop) {
 
 /** Each token is " INDEX:NANOS:FIRST", where FIRST marks the first of a continuation. */
 final class Generator extends SimpleChannelInboundHandler<FullHttpRequest> {
-    static final Pattern TOKEN_COUNT = Pattern.compile("\"token_count\":(\\d+)");
     final boolean adapter;
     Channel channel;
     Set<Generator> slot;
@@ -141,8 +193,19 @@ final class Generator extends SimpleChannelInboundHandler<FullHttpRequest> {
     @Override
     protected void channelRead0(ChannelHandlerContext context, FullHttpRequest request) {
         channel = context.channel();
-        Matcher prior = TOKEN_COUNT.matcher(request.content().toString(UTF_8));
-        tokenCount = prior.find() ? Integer.parseInt(prior.group(1)) : 0;
+        if (request.method().equals(HttpMethod.GET)) {
+            sendWholeResponse("{\"data\":[{\"id\":\"m\"}]}");
+            return;
+        }
+        JsonNode body = Json.parse(request.content().toString(UTF_8).lines().findFirst().orElseThrow().getBytes(UTF_8), JsonNode.class, "request");
+        String prefix = body.at(adapter ? "/prefix/content" : "/messages/1/content").asText();
+        if (body.has("max_tokens")) {
+            // An adapter's probe or prefill. A closed turn has more tokens than a continued one.
+            int promptCount = prefix.isEmpty() ? 1 : body.has("continue_final_message") ? 2 : 9;
+            sendWholeResponse("data: {\"choices\":[{\"finish_reason\":\"length\"}],\"usage\":{\"prompt_tokens\":" + promptCount + "}}\n\n");
+            return;
+        }
+        tokenCount = (int) prefix.chars().filter(letter -> letter == ' ').count();
         continuing = tokenCount > 0;
         generatorsByPath.put(request.uri(), this);
         HttpResponse response = new DefaultHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.OK);
@@ -150,13 +213,20 @@ final class Generator extends SimpleChannelInboundHandler<FullHttpRequest> {
         channel.writeAndFlush(response);
         slot = wheelsByLoop.get(channel.eventLoop()).get(ThreadLocalRandom.current().nextInt(TOKEN_INTERVAL_MS));
         slot.add(this);
+        channel.closeFuture().addListener(_ -> slot.remove(this));
+    }
+
+    void sendWholeResponse(String body) {
+        FullHttpResponse response = new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.OK, ByteBufUtil.writeAscii(channel.alloc(), body));
+        HttpUtil.setContentLength(response, body.length());
+        channel.writeAndFlush(response);
     }
 
     void sendToken() {
         String text = " " + tokenCount++ + ":" + System.nanoTime() + ":" + (continuing ? 1 : 0);
         continuing = false;
         String line = adapter
-                ? "{\"part\":{\"index\":0,\"delta\":{\"content\":\"" + text + "\"},\"logprobs\":null,\"finish_reason\":null},\"token_count\":" + tokenCount + "}\n"
+                ? tokenCount + " " + text + "\n"
                 : CHUNK_START + text + "\"},\"logprobs\":null,\"finish_reason\":null}]}\n\n";
         channel.writeAndFlush(new DefaultHttpContent(ByteBufUtil.writeAscii(channel.alloc(), line)));
     }
@@ -182,12 +252,12 @@ void startTask(String task) {
 }
 
 void startClient(int port, int index) {
+    AtomicLong lastNanos = lastNanosByClient.computeIfAbsent(index, _ -> new AtomicLong());
     String body = "{\"model\":\"m\",\"stream\":true,\"messages\":[{\"role\":\"user\",\"content\":\"" + index + "\"}]}";
     String request = "POST /v1/chat/completions HTTP/1.1\r\nHost: a\r\nContent-Length: " + body.length() + "\r\n\r\n" + body;
     Sockets.openConnection(clientLoops.next(), "127.0.0.1", port, channel -> channel.pipeline().addLast(
             new LineBasedFrameDecoder(1 << 20), new SimpleChannelInboundHandler<ByteBuf>() {
                 int expectedIndex;
-                long lastNanos;
 
                 @Override
                 public void channelActive(ChannelHandlerContext context) {
@@ -208,9 +278,10 @@ void startClient(int port, int index) {
                         failureCount.addAndGet(Integer.parseInt(fields[0]) == expectedIndex++ ? 0 : 1);
                         delaysUs.recordValue((nowNanos - Long.parseLong(fields[1])) / 1000);
                         if (fields[2].equals("1")) {
-                            pausesMs.recordValue((nowNanos - lastNanos) / 1_000_000);
+                            continuedCount.incrementAndGet();
+                            pausesMs.recordValue((nowNanos - lastNanos.get()) / 1_000_000);
                         }
-                        lastNanos = nowNanos;
+                        lastNanos.lazySet(nowNanos);
                     }
                 }
 
@@ -221,13 +292,13 @@ void startClient(int port, int index) {
             }));
 }
 
-int startPlainServer() throws Exception {
-    return bindServer(serverLoops, channel -> channel.pipeline()
+int startPlainServer(int port) throws Exception {
+    return bindServer(serverLoops, port, channel -> channel.pipeline()
             .addLast(new HttpServerCodec(), new HttpObjectAggregator(1 << 20), new Generator(false)));
 }
 
-int bindServer(EventLoopGroup loops, Consumer<Channel> initializer) throws Exception {
-    Channel listener = Sockets.bindListener(loops, new InetSocketAddress("127.0.0.1", 0), initializer).sync().channel();
+int bindServer(EventLoopGroup loops, int port, Consumer<Channel> initializer) throws Exception {
+    Channel listener = Sockets.bindListener(loops, new InetSocketAddress("127.0.0.1", port), initializer).sync().channel();
     return ((InetSocketAddress) listener.localAddress()).getPort();
 }
 
@@ -239,7 +310,7 @@ List<String> prepareNginx(Path directory, int port, String cores) throws Excepti
             http { access_log off; client_body_temp_path body; proxy_temp_path proxy; fastcgi_temp_path fastcgi; uwsgi_temp_path uwsgi; scgi_temp_path scgi;
               server { listen 127.0.0.1:%d reuseport backlog=4096;
               location / { proxy_pass http://127.0.0.1:%d; proxy_http_version 1.1; proxy_buffering off; } } }
-            """.formatted(workerCount, port, startPlainServer()));
+            """.formatted(workerCount, port, startPlainServer(0)));
     return List.of("nginx", "-p", directory.toString(), "-e", "stderr", "-c", "nginx.conf");
 }
 
@@ -247,7 +318,7 @@ List<String> prepareGateway(Path directory, int port) throws Exception {
     CertificateAuthority authority = CertificateAuthority.generate();
     for (int index = 0; index < ADAPTER_COUNT; index++) {
         AdapterCertificate certificate = AdapterCertificate.generateCertificate();
-        int adapterPort = bindServer(serverLoops.next(), channel -> Http2Pipelines.addHandlers(channel, certificate.tls(), Sockets.createInitializer(
+        int adapterPort = bindServer(serverLoops.next(), 0, channel -> Http2Pipelines.addHandlers(channel, certificate.tls(), Sockets.createInitializer(
                 stream -> stream.pipeline().addLast(new Http2StreamFrameToHttpObjectCodec(true), new HttpObjectAggregator(1 << 20), new Generator(true)))));
         adapters.add(new AdapterEndpoint("127.0.0.1", adapterPort, "", certificate.fingerprint()));
     }
@@ -260,6 +331,34 @@ List<String> prepareGateway(Path directory, int port) throws Exception {
     Files.write(directory.resolve("client.json"), Json.toBytes(new ClientConfig(ClientConfig.VERSION, null, "authority.pem", List.of(
             new ClientConfig.Site("a", null, null, null, List.of(URI.create("http://127.0.0.1:" + site.getAddress().getPort())), "token")))));
     return List.of("bin/edgebid", "gateway", "--dir", directory.toString(), "--site", "a", "--listen", "127.0.0.1:" + port);
+}
+
+/** Two sites of real nodes, 20 ms apart, with real adapters. All tasks fit the origin, and the moved ones the other site. */
+List<String> startCity(Path directory, int port, int streamCount) throws Exception {
+    String site = """
+            {"id": "%s", "uplink_mbps": 100000, "machines": [{"count": %d, "accelerator_slots": %d, "memory_mib": 200000}],
+             "warm_models": [{"model": "m", "accelerator_slots": 1, "memory_mib": 256, "task_count": %d}]}""";
+    int movedCount = streamCount * MOVED_PERCENT / 100;
+    Files.writeString(directory.resolve("city.json"), """
+            {"sites": [%s, %s], "links": [{"from": "a", "to": "b", "rtt_ms": 20}]}""".formatted(
+            site.formatted("a", Math.max(3, streamCount / TASKS_PER_SERVER + 1), TASKS_PER_SERVER, streamCount),
+            site.formatted("b", Math.max(3, movedCount / TASKS_PER_SERVER + 2), TASKS_PER_SERVER, movedCount)));
+    // The sandbox shows a server only the paths that its command names.
+    Path jars = Path.of("cli/target").toAbsolutePath();
+    List<String> server = List.of(ProcessHandle.current().info().command().orElseThrow(), "-Xmx256m", "-XX:+UseSerialGC", "-XX:ActiveProcessorCount=2",
+            "-DtokenIntervalMs=" + TOKEN_INTERVAL_MS, "-Djars=" + jars, "-cp", jars + "/edgebid.jar:" + jars + "/lib/*",
+            Path.of("tools/measure/GatewayLoad.java").toAbsolutePath().toString(), "server", "{port}");
+    Files.write(directory.resolve("executor.json"), Json.toBytes(Map.of("first_port", 1100, "last_port", 1100 + 3 * streamCount, "models", Map.of(
+            "m", Map.of("adapter", "openai", "command", server, "server", Map.of("max_tasks", TASKS_PER_SERVER, "weights_mib", 1024))))));
+    String cityDirectory = directory.resolve("city").toString();
+    int exitCode = new ProcessBuilder("bin/edgebid", "cluster", "up", "--city", directory.resolve("city.json").toString(), "--dir", cityDirectory,
+            "--processes-per-site", "all", "--process-executor", directory.resolve("executor.json").toString())
+            .redirectErrorStream(true).redirectOutput(directory.resolve("cluster.log").toFile()).start().waitFor();
+    if (exitCode != 0) {
+        throw new IOException("cluster up has failed; see cluster.log");
+    }
+    Thread.sleep(Duration.ofSeconds(2 * WARM_UP_S));
+    return List.of("bin/edgebid", "gateway", "--dir", cityDirectory, "--site", "a", "--listen", "127.0.0.1:" + port);
 }
 
 void answerAsSite(HttpExchange exchange) throws IOException {
