@@ -20,15 +20,15 @@ A profile with kernel stacks, at 2,500 streams on four cores. The earlier one ha
 | **Growing the heap, on the event loops** | 6% | 0 |
 | The rest: mostly HTTP/2, and Netty's pipelines | 16% | 25% |
 
-The heap's growth was the likely cause of the stalls. ZGC may use a quarter of the host's memory, and commits each new page in the thread that allocates it.
-In a virtual machine those page faults are slow, and an event loop that waits for them delays 625 streams.
+ZGC may use a quarter of the host's memory, and commits each new page in the thread that allocates it. An event loop that waits for those page faults delays 625 streams.
+That was my guess for the stalls. It is unconfirmed: the new code, which allocates less, did not stall without the heap's options.
 
 ## The changes
 
 1. The heap starts at 512 MiB, touched in advance, and ZGC tries to stay within that. Netty's leak detector, which records stack traces, is off.
 2. A part that has only text travels as `COUNT TEXT`, with the text escaped as in JSON. The gateway copies those bytes into the client's chunk, and into the reply's prefix.
    It decodes the prefix only for a continuation, a slow client or a reply without a stream. Any other part is still a line of JSON.
-3. Netty's epoll transport and BoringSSL, which the node already uses.
+3. BoringSSL, which the node already uses. Netty's epoll transport was [tried and removed](#each-change-by-itself).
 
 ## Result
 
@@ -41,14 +41,48 @@ In the first round, the hypervisor withheld 1.4 to 2.6 cores, and in the others 
 | Direct | 0.04, 0.04, 0.04 | 0.17, 0.13, 0.14 | |
 | nginx | 0.17, 0.12, 0.12 | 2.47, 0.27, 0.28 | 9.2, 8.9, 9.0 |
 | Gateway before | 3.12, 0.80, 0.67 | 2,122, 974, 9.3 | 13.4, 12.7, 12.6 |
-| **Gateway** | 0.51, 0.45, 0.44 | **2.37, 1.13, 1.03** | **9.9, 9.4, 9.6** |
+| Gateway, with epoll | 0.51, 0.45, 0.44 | 2.37, 1.13, 1.03 | 9.9, 9.4, 9.6 |
+| **Gateway**, in a later series | 0.45, 0.46, 0.71 | **1.46, 1.39, 5.28** | **9.5, 9.8, 10.5** |
 | Before, while 3,000 streams move | 1.29, 0.59, 0.83 | 51, 20, 872 | 13.0, 12.2, 13.2 |
-| Now, while 3,000 streams move | 0.79, 0.59, 0.60 | 12.8, 7.2, 12.5 | 11.9, 11.9, 12.2 |
+| With epoll, while they move | 0.79, 0.59, 0.60 | 12.8, 7.2, 12.5 | 11.9, 11.9, 12.2 |
+| Now, while they move | 0.64, 0.96, 1.64 | 10.7, 13.5, 25.9 | 12.2, 12.0, 12.3 |
 
-So it adds 0.9 and 1.0 ms on a quiet host, and 2.2 ms in the round in which nginx added 2.3 ms. It takes 5 to 8% more processor time than nginx.
+So it adds 1.3 ms on a quiet host, and takes 7 to 9% more processor time than nginx. In the run with 5.28 ms, the hypervisor withheld 2.7 cores.
 The gateway's delay includes the mock adapters' encryption and their deferred flush. nginx's source writes each token at once.
+
+## Each change by itself
+
+| Variant | p99, ms: steady; in the moves | Cores, steady | Runs |
+|---|---|---|---|
+| As it is | 1.4 to 1.5; 11 to 13 | 9.5, 9.8 | The two quiet ones |
+| Without the heap's options | 1.1; 18 | 10.2 | One |
+| With the JDK's TLS | 14.7; 234 | 11.3 | One, and void: 4.6 cores were withheld |
+| With epoll | 1.0 to 1.1; 7 to 12 | 9.4, 9.6 | The two quiet ones |
+
+Unparsed text was not measured alone, except by its share of the profile.
+
+Epoll gained 0.3 ms, but a tunnel between two gateways then lost the end of a 20 MiB stream in 13 of 24 tries, against none of 8 with NIO.
+The TLS channel's output was shut down while writes were pending, with either TLS provider. The reason was not found.
+
+## 3,000 moves in a real city
+
+`tools/measure/gateway-load city 10000 26-31 0-25 DIRECTORY 100`: 29 nodes with the compact JVM profile, 29 real adapters and their mock servers, and the clients share 26 cores.
+So a stream has only 10 tokens a second. The origin gets 100 sheds of 30 tasks in 10 s, and the run ends 2 s later.
+
+| Run | Data on | Steady delay p99, ms | Streams that had moved at the end | Their pause p50; p99, ms | Streams without a token at the end |
+|---|---|---|---|---|---|
+| 1 | tmpfs | 13 | 1,830 | 2,637; 4,863 | 0 |
+| 2 | tmpfs | 70 | 0 | | 10,000 |
+| 3 | One disk | 16 | 0 | | 10,000 |
+
+**This misses the target.** No connection closed, and no token was lost or repeated. But in runs 2 and 3, all tokens stopped about 3 s into the sheds.
+The nodes logged 16 or 17 exits of model servers, and 2 or 3 kills by a watchdog. The gateway still used about 4 cores.
+The guess is that the origin's leader saturated and its workers' leases expired. That is untraced, the logs were not kept, and the runs ended before they could show whether the replies continue.
+Next: keep the logs, wait for the streams after the last shed, profile the leader and the gateway, and give the origin's voters cores of their own.
+
+An earlier run with 300 streams lost two replies. Nodes on one host share a range of ports, and 64 tasks failed to bind theirs. An adapter's tasks now share one listener, and the runs above logged no such failure.
 
 ## What stands in the way
 
-- System calls take 61% of the processor time, and each token needs a write of its own. nginx, which does little else, needs 30 µs for a token, and the gateway 31 µs.
-- The first wave of moves raises the p99 to 7 to 13 ms. The compiler then takes 8% of the processor time, for code that had not run before. A later wave was not measured.
+- System calls take 61% of the processor time, and each token needs a write of its own. nginx, which does little else, needs 30 µs for a token, and the gateway 32 µs.
+- The first wave of moves raises the p99 to 11 ms or more. The compiler then takes 8% of the processor time, for code that had not run before. A later wave was not measured.

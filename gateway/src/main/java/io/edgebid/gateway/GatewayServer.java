@@ -170,9 +170,16 @@ public final class GatewayServer implements AutoCloseable {
         }
         byte[] certificates = Files.readAllBytes(baseDirectory.resolve(files.certificateFile()));
         byte[] key = secrets.readSecret(baseDirectory.resolve(files.keyFile())).getBytes(StandardCharsets.UTF_8);
-        return SslContextBuilder.forServer(new ByteArrayInputStream(certificates), new ByteArrayInputStream(key))
-                .protocols("TLSv1.3", "TLSv1.2")
-                .build();
+        try {
+            return SslContextBuilder.forServer(new ByteArrayInputStream(certificates), new ByteArrayInputStream(key))
+                    .protocols("TLSv1.3", "TLSv1.2")
+                    .build();
+        } catch (IllegalArgumentException e) {
+            throw new IllegalArgumentException(
+                    "tls: %s and %s must be a certificate chain and its key, as PEM: %s"
+                            .formatted(files.certificateFile(), files.keyFile(), e.getMessage()),
+                    e);
+        }
     }
 
     private static Map<String, PeerGateway> readPeers(GatewayConfig config, Path baseDirectory, SecretReader secrets)

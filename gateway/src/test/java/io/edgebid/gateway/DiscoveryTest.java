@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.sun.net.httpserver.HttpExchange;
 import io.edgebid.testing.Prerequisites;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.net.URI;
@@ -132,7 +133,7 @@ class DiscoveryTest extends AbstractGatewayTest {
         Socket socket = new Socket();
         resources.add(socket);
         socket.setReuseAddress(true);
-        socket.bind(new InetSocketAddress("127.0.0.1", 0));
+        socket.bind(new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 0));
         return socket.getLocalPort();
     }
 }

@@ -265,8 +265,9 @@ final class ChatExchange implements TaskDirectory.Watcher {
         failureCount = 0;
         retryDelayMs = MIN_RETRY_DELAY_MS;
         silent = false;
-        long sizeBytes = prefix.getSizeBytes() + writer.getUnsentBytes();
-        if (sizeBytes > ReplyRequest.MAX_REPLY_BYTES || !response.reserveMemory(sizeBytes)) {
+        // The unsent parts repeat the end of the prefix, so a client's speed must not decide whether its reply fits.
+        long sizeBytes = prefix.getSizeBytes();
+        if (sizeBytes > ReplyRequest.MAX_REPLY_BYTES || !response.reserveMemory(sizeBytes + writer.getUnsentBytes())) {
             failExchange(new ApiError(503, "overloaded", "the gateway has no memory for the rest of the reply"));
         }
     }
