@@ -5,6 +5,7 @@ import io.edgebid.core.leader.SiteMessages;
 import io.edgebid.core.model.Formats;
 import io.edgebid.core.model.FrameLimits;
 import io.edgebid.core.model.Machine;
+import io.edgebid.core.model.Site;
 import io.edgebid.core.model.Timing;
 import io.edgebid.core.proto.LeaderTime;
 import io.edgebid.core.proto.LoadReport;
@@ -12,6 +13,7 @@ import io.edgebid.core.proto.PlacementPhase;
 import io.edgebid.core.proto.SiteEnvelope;
 import io.edgebid.core.proto.SiteMessage;
 import io.edgebid.core.state.InlineStateQueue;
+import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -40,6 +42,9 @@ public final class EnvelopeRouter {
     private final InlineStateQueue states = new InlineStateQueue();
     /** The sites that have sent states, and wait for an echo before they send more. */
     private final Set<String> unacknowledgedSites = new LinkedHashSet<>();
+
+    /** As of the latest envelope. */
+    private int ownVoterCount;
 
     public EnvelopeRouter(
             LeaderContext context,
@@ -115,6 +120,7 @@ public final class EnvelopeRouter {
                 .setFormatVersion(context.getLedger().getFormatVersion())
                 .setLacksStateStore(!hasStateStores.getAsBoolean())
                 .setRadiusNanos(peers.getOwnRadiusNanos());
+        ownVoterCount = header.getVotersCount();
         // The next leader may lack a nonce that has not committed, and would take its positions for lost.
         if (context.getCommittedPosition().getGroupNonce() != 0) {
             header.setPosition(context.getCommittedPosition());
@@ -223,16 +229,28 @@ public final class EnvelopeRouter {
                 background);
     }
 
-    /** Addresses the known leader, or every voter while that leader is silent or not yet heard in this term. */
+    /**
+     * Addresses the known leader, or other voters too while that leader is silent or unknown. Between groups of over three,
+     * each of those costs a new leader a handshake, and a slow one a relayed copy, so they take turns (journal/full-size-runs.md).
+     */
     public List<Integer> chooseNodes(Peer peer) {
-        if (!peers.isSilent(peer) && peer.getReceiptNanos() != Timing.NEVER) {
+        boolean allConnected = Math.max(ownVoterCount, peer.getVoters().size()) <= Site.MIN_VOTER_COUNT;
+        // A measurement without a receipt is the previous leader's, and so is the route.
+        boolean leaderKnown = peer.getReceiptNanos() != Timing.NEVER
+                || (!allConnected && peer.getRtt().isMeasured());
+        if (leaderKnown && !peers.isSilent(peer)) {
             return List.of(peer.getLeader());
         }
-        // After a longer silence, all known voters may have been replaced.
-        if (peer.getSilenceNanos(context.getNowNanos()) < Timing.READINESS_TIMEOUT
-                || peer.getVoters().isEmpty()) {
-            return peer.getVoters();
+        long silenceNanos = peer.getSilenceNanos(context.getNowNanos());
+        if (silenceNanos < Timing.READINESS_TIMEOUT || peer.getVoters().isEmpty()) {
+            List<Integer> followers = new ArrayList<>(peer.getVoters());
+            followers.removeAll(List.of(peer.getLeader()));
+            if (allConnected || !leaderKnown || followers.isEmpty()) {
+                return peer.getVoters();
+            }
+            return List.of(peer.getLeader(), followers.get((int) (silenceNanos / Timing.REPLY_TIMEOUT % followers.size())));
         }
+        // After a longer silence, all known voters may have been replaced.
         List<Machine> machines =
                 peer.getSite().machines().stream().filter(Machine::isPresent).toList();
         int randomNode =

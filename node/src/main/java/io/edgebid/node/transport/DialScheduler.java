@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 
 /**
  * Decides when to dial each unconnected peer. It limits concurrent dials rather than their rate, so that dialing slows
@@ -29,6 +30,12 @@ final class DialScheduler {
     private static final int BACKGROUND_PAUSE_FACTOR = 5;
 
     private static final long MAX_BACKGROUND_PAUSE_NANOS = MILLISECONDS.toNanos(500);
+
+    /**
+     * All followers of the city dial a site's new leader, so each delays a background dial by up to this much for each site
+     * that it connects to. That leader then gets about 20 handshakes a second (journal/full-size-runs.md).
+     */
+    private static final long BACKGROUND_SPREAD_NANOS = MILLISECONDS.toNanos(250);
 
     private enum Priority {
         IN_SITE(25, 100, Integer.MAX_VALUE),
@@ -63,6 +70,7 @@ final class DialScheduler {
         /** Random, or all peers of a restarted node would dial it at the same moment. */
         double backoffFraction;
 
+        long earliestBackgroundNanos = Long.MIN_VALUE;
         boolean inProgress;
         boolean wasConnected;
     }
@@ -89,6 +97,15 @@ final class DialScheduler {
     }
 
     void setKeptPeers(Collection<PeerLink> peers) {
+        Set<String> keptSites = keptPeers.stream().map(peer -> peer.getId().site()).collect(Collectors.toSet());
+        long spreadNanos = BACKGROUND_SPREAD_NANOS
+                * peers.stream().map(peer -> peer.getId().site()).distinct().count();
+        for (PeerLink peer : peers) {
+            if (!keptPeers.contains(peer) && keptSites.contains(peer.getId().site())) {
+                getHistory(peer).earliestBackgroundNanos =
+                        loop.nanoTime() + ThreadLocalRandom.current().nextLong(spreadNanos);
+            }
+        }
         keptPeers = Set.copyOf(peers);
         // In directory order, all nodes of a city would dial the same node at the same time.
         List<PeerLink> shuffled = new ArrayList<>(peers);
@@ -186,7 +203,7 @@ final class DialScheduler {
                 ? 0
                 : Math.min(priority.maxBackoffNanos, priority.minBackoffNanos << (history.attemptCount - 1));
         long dueNanos = history.lastAttemptNanos + (long) (backoffNanos * history.backoffFraction);
-        return priority == Priority.BACKGROUND ? Math.max(dueNanos, backgroundResumeNanos) : dueNanos;
+        return priority == Priority.BACKGROUND ? Math.max(dueNanos, Math.max(history.earliestBackgroundNanos, backgroundResumeNanos)) : dueNanos;
     }
 
     private boolean needsDial(PeerLink peer) {

@@ -91,6 +91,27 @@ class DialSchedulerTest {
         assertThat(countFailedDials(peer, 16_000)).isGreaterThan(150);
     }
 
+    @Test
+    void spreadsTheDialsToNewLeadersOverTimeUnlessAFrameWaits() {
+        scheduler.setKeptPeers(remotePeers);
+        loop.advanceMillis(1000);
+        dials.clear();
+        List<PeerLink> newLeaders = IntStream.range(0, remotePeers.size())
+                .mapToObj(index -> createPeer("remote-" + index))
+                .toList();
+
+        scheduler.setKeptPeers(newLeaders);
+        newLeaders.getFirst().queueFrame(TestFrames.createEnvelope(1), 0);
+        loop.advanceMillis(100);
+        assertThat(dials).contains(newLeaders.getFirst());
+        loop.advanceMillis(900);
+        // Without the delay of up to 5 s, all are dialed by now. With it, the probability of that is 10^-13.
+        assertThat(dials).hasSizeLessThan(newLeaders.size());
+        loop.advanceMillis(5100);
+
+        assertThat(dials).containsExactlyInAnyOrderElementsOf(newLeaders);
+    }
+
     private int countFailedDials(PeerLink peer, int durationMillis) {
         int dialCount = 0;
         for (int millis = 0; millis < durationMillis; millis++) {
