@@ -80,6 +80,11 @@ public final class CongestionWindow<P> {
         return getFreeBytes(peer, nowNanos) >= frameBytes;
     }
 
+    long getInFlightBytes(P peer) {
+        Path path = busyPaths.get(peer);
+        return path == null ? 0 : path.inFlightBytes;
+    }
+
     public long getWindowBytes(long nowNanos) {
         resetIfDue(nowNanos);
         return (long) windowBytes;

@@ -101,21 +101,31 @@ public final class InlineStateQueue {
 
     private void takeMessages(Map<Key, Entry> entries, long nowNanos, BiConsumer<String, SiteMessage> sender) {
         Iterator<Map.Entry<Key, Entry>> iterator = entries.entrySet().iterator();
-        while (iterator.hasNext() && window.isOpen(nowNanos)) {
+        boolean open = window.isOpen(nowNanos);
+        while (iterator.hasNext()) {
             Map.Entry<Key, Entry> next = iterator.next();
             String site = next.getKey().site();
             SiteMessage message = next.getValue().message();
             if (nowNanos - next.getValue().replacedNanos() > Timing.LINK_TIMEOUT) {
                 // Its sender no longer repeats it.
                 iterator.remove();
-            } else if (window.canSend(site, nowNanos)) {
+            } else if ((open && window.canSend(site, nowNanos)) || isWithinMinimum(site, message)) {
                 sentMessages.put(next.getKey(), new SentMessage(removeLease(message), nowNanos));
                 iterator.remove();
                 boolean late = nowNanos - next.getValue().queuedNanos() > Timing.SITE_LEASE_RENEWAL_INTERVAL / 2;
                 window.recordSend(site, message.getSerializedSize(), nowNanos, late || isAwaited(message));
                 sender.accept(site, message);
+                open = window.isOpen(nowNanos);
             }
         }
+    }
+
+    /**
+     * The echoes of busy leaders shrink the window too, and at its smallest it carries 60 states a second. So the moves to
+     * each site may always have one in flight (journal/full-size-runs.md).
+     */
+    private boolean isWithinMinimum(String site, SiteMessage message) {
+        return isAwaited(message) && window.getInFlightBytes(site) < Checkpoints.MAX_INLINE_BYTES;
     }
 
     private void queueMessage(String site, SiteMessage message, long nowNanos, List<SiteMessage> passed) {

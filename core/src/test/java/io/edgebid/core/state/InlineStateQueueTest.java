@@ -68,6 +68,19 @@ class InlineStateQueueTest {
     }
 
     @Test
+    void fullWindowLetsOneAwaitedStateLeaveForEachOtherSite() {
+        fillWindow();
+        queue.filterMessages("c", List.of(createConfirm(1), createConfirm(2)), nowNanos);
+        queue.filterMessages("d", List.of(toMessage(createStatus(3, READY, 'a')), createConfirm(4)), nowNanos);
+        queue.filterMessages("e", List.of(toMessage(createStatus(5, READY, 'a'))), nowNanos);
+        List<SiteMessage> taken = new ArrayList<>();
+
+        queue.takeMessages(nowNanos, (_, message) -> taken.add(message));
+
+        assertThat(taken).containsExactly(createConfirm(1), createConfirm(4));
+    }
+
+    @Test
     void newerStateTakesThePositionOfTheWaitingOne() {
         fillWindow();
         sendMessage(toMessage(createStatus(1, READY, 'a')));
