@@ -93,3 +93,25 @@ Five sites of `metro`, with 73 processes and 4,644 tasks, ran on 8 cores of one 
 
 With a paced preload and twice the cores, does `metro` run, and where does its time go? The slice says that idle tasks take 137 cores, so 80 hosts of 8 are the fewest that leave room for the burst and the network.
 Voters get the production profile, and the data is on tmpfs, so that 36 machines do not share one disk and only the declared disks cost time.
+
+**It ran, and collapsed**: 66% placed, and 7,765 tasks stopped by their leases. [The table](where-the-time-goes.md#metro-at-full-size) has the figures. The voters had the compact profile after all.
+In two trials of the production one on 37 processes and 8 cores, C2 took 2 to 4 cores throughout, and one preload task got `unknown` ten times, as at full size. We could not repeat or trace that.
+
+| Seconds since the commands, with copied AOT caches | |
+|---|---|
+| Every node live; ready | 94; 115 (about 360 on half the cores, with the old backoff) |
+| Preloaded, with `--preload-s 30` and no retry | 176 |
+
+No site stayed behind the others. The run cost 78 core-hours.
+
+| Cause | Evidence | Change |
+|---|---|---|
+| **A new leader got about 600 TLS handshakes at once.** It addressed every voter of every site, and every follower of the city dialed it | One was 97% busy for 5 s at a tenth of its peak load. It was then replaced, and its successor too: that site had 15 leaders in 21 s, and its workers' leases expired | A new leader addresses the leaders that it has inherited. A silent site gets one further voter at a time, not all. The other connections open over 250 ms for each site of the city |
+| **The first failovers came from the serial collector** | Pauses of 250 and 384 ms at two origins | None. An installed node has G1 |
+| **One congestion window served all of an origin's small states**, and took busy leaders' late echoes for a full uplink | At origins that were far from saturated, tasks stopped after 60 ms and started after 2 to 11 s. The smallest window carries about 60 states a second | The moves to each site may always have one state in flight |
+| An origin's leader is saturated from about 250 requests a second, with C1 and a quarter of its time spent waiting for a core | The busiest origin has 1,200 at its peak. Before the burst, the leader of 2,200 tasks is 20 to 30% busy | |
+
+## Question for several hosts: `metro` with an installed voter's options
+
+Do those changes end the collapse, and what does a request cost an origin's leader with G1 and C2? No smaller city has a failover with 119 peers, or a leader with that many winners.
+On the same 80 hosts, a voter's event loop, API, log and collector threads get niceness -10 and its C2 threads 5, since on a machine of its own they would not wait behind 35 other machines.

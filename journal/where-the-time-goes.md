@@ -226,6 +226,39 @@ The limit is counted as before, at a radius of 31 ms. The round trip to the actu
 - **The median alone, 140 ms, nearly uses up the target for the p99.** Of that, 20 ms are two round trips to a winner 10 ms beyond the radius, and 45 pass between the winner's commit and the answer.
   More cores would shorten only the tail.
 
+## `metro` at full size
+
+One run each, on 80 virtual hosts of 8 cores (AMD EPYC) and a driver: 2,893 processes, TLS, data on tmpfs, `--preload-s 30 --idle-s 90`. The hosts' network adds 3 ms, and takes one core of each host.
+The limits are counted as before, at a radius of 31 ms. A profiler ran in the nodes of five sites. [The runs' journal](full-size-runs.md#question-for-several-hosts-metro-on-640-cores) has the causes and the changes.
+
+### The first run: 2c175c33, with the compact profile
+
+It placed 66.4%, and 8,638 requests ended as `unknown`. Its 11,436 violations were those, 1,261 tasks that were not running 10 s after the burst, 928 late starts, 607 late releases and 2 overdue holds.
+No task ran twice, no capacity was overcommitted, and no state was wrong.
+
+| ms | Measured | Limit |
+|---|---|---|
+| Wait p50; p99 | 502; 2,002 | 86 |
+| Service gap p50; p99 | 116; 10,529 | 26 |
+| All sources released | 22,561 | 9,952 |
+
+| Phase, ms | Since its request: p50 | p99 | Participants | Since the first request: half finished | 90% | Last |
+|---|---|---|---|---|---|---|
+| Winner's hold | 60 | 460 | 116 winners | 9,384 | 10,097 | 10,570 |
+| Winner's commit | 183 | 847 | 116 winners | 9,460 | 10,310 | 11,182 |
+| Answered | 502 | 2,002 | 20 origins | 11,000 | 11,807 | 11,901 |
+| Source stopped | 360 | 9,096 | 475 machines | 12,452 | 16,862 | 21,816 |
+| Ready | 512 | 13,897 | 742 machines | 13,026 | 21,162 | 22,458 |
+
+| Until 11,807 ms, % of the time | Event loop: computing | Sending | Waiting for a core | GC pause | Idle | Disk busy | Mean sync, ms |
+|---|---|---|---|---|---|---|---|
+| 18 origins' leaders | 42 | 6.8 | 24 | 5.0 | 22 | 14 | 1.3 |
+| 98 winners' leaders | 20 | 3.4 | 16 | 2.3 | 58 | 9.2 | 2.1 |
+| 603 followers | 7.7 | 1.4 | 14 | 1.9 | 75 | 10 | 1.9 |
+| 2,173 other machines | 0.9 | 0.9 | 3.8 | 0.4 | 94 | 1.5 | 2.1 |
+
+The median host was 66% busy, and 36% before the burst. **The last were five origins whose leaders were saturated, and then replaced again and again.** They had all but 11 of the `unknown` answers.
+
 ## How `bench` measures
 
 | Option | Outcome |

@@ -248,7 +248,8 @@ public final class EnvelopeRouter {
             if (allConnected || !leaderKnown || followers.isEmpty()) {
                 return peer.getVoters();
             }
-            return List.of(peer.getLeader(), followers.get((int) (silenceNanos / Timing.REPLY_TIMEOUT % followers.size())));
+            return List.of(
+                    peer.getLeader(), followers.get((int) (silenceNanos / Timing.REPLY_TIMEOUT % followers.size())));
         }
         // After a longer silence, all known voters may have been replaced.
         List<Machine> machines =

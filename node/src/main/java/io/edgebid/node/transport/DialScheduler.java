@@ -97,7 +97,8 @@ final class DialScheduler {
     }
 
     void setKeptPeers(Collection<PeerLink> peers) {
-        Set<String> keptSites = keptPeers.stream().map(peer -> peer.getId().site()).collect(Collectors.toSet());
+        Set<String> keptSites =
+                keptPeers.stream().map(peer -> peer.getId().site()).collect(Collectors.toSet());
         long spreadNanos = BACKGROUND_SPREAD_NANOS
                 * peers.stream().map(peer -> peer.getId().site()).distinct().count();
         for (PeerLink peer : peers) {
@@ -203,7 +204,9 @@ final class DialScheduler {
                 ? 0
                 : Math.min(priority.maxBackoffNanos, priority.minBackoffNanos << (history.attemptCount - 1));
         long dueNanos = history.lastAttemptNanos + (long) (backoffNanos * history.backoffFraction);
-        return priority == Priority.BACKGROUND ? Math.max(dueNanos, Math.max(history.earliestBackgroundNanos, backgroundResumeNanos)) : dueNanos;
+        return priority == Priority.BACKGROUND
+                ? Math.max(dueNanos, Math.max(history.earliestBackgroundNanos, backgroundResumeNanos))
+                : dueNanos;
     }
 
     private boolean needsDial(PeerLink peer) {
