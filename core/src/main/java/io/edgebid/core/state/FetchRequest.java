@@ -1,5 +1,6 @@
 package io.edgebid.core.state;
 
+import org.jspecify.annotations.Nullable;
 import io.edgebid.core.model.NodeId;
 import io.edgebid.core.proto.StateReference;
 import java.util.List;
@@ -12,10 +13,11 @@ import java.util.List;
  * @param otherNodes asked too if no holder has {@code expected}, as after a restore, but not waited for
  * @param urgent the task is about to start, and not only being prepared
  * @param copyOptional the fetch may end as {@link StateResult.Reason#DEFERRED}
+ * @param file the task's, if it has no state and no reader yet. The store may write to it before the load
  */
 public record FetchRequest(
-        StateReference expected, List<NodeId> holders, List<NodeId> otherNodes, boolean urgent, boolean copyOptional) {
+        StateReference expected, List<NodeId> holders, List<NodeId> otherNodes, boolean urgent, boolean copyOptional, @Nullable StateFile file) {
     public FetchRequest(StateReference expected, List<NodeId> holders, List<NodeId> otherNodes, boolean urgent) {
-        this(expected, holders, otherNodes, urgent, /* copyOptional= */ false);
+        this(expected, holders, otherNodes, urgent, /* copyOptional= */ false, null);
     }
 }

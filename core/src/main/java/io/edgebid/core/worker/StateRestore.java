@@ -73,7 +73,8 @@ final class StateRestore {
                 holders,
                 states.getSelector().listNodes(assignment.getOrigin()),
                 /* urgent= */ assignment.getExecutionId() != 0,
-                assignment.getStateOptional());
+                assignment.getStateOptional(),
+ findUnusedFile(assignment));
         Runnable previousCanceller = fetchCanceller;
         fetchCanceller = states.getStore().fetchState(stored.getKey(), request, fetched -> {
             if (requestId != requestCount) {
@@ -106,6 +107,17 @@ final class StateRestore {
         states.getWatchdog().removeRestore(this);
         fetchCanceller.run();
         executor.releaseStateFile(holdId);
+    }
+
+    private @Nullable StateFile findUnusedFile(Assignment assignment) {
+        try {
+            return file == null
+                    ? executor.findStateFile(assignment, assignment.getCheckpoint().getStored().getState().getSizeBytes())
+                    : null;
+        } catch (StateFileException _) {
+            // The load reports it.
+            return null;
+        }
     }
 
     private void loadState(

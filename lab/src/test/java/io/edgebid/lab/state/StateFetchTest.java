@@ -1,5 +1,7 @@
 package io.edgebid.lab.state;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.edgebid.core.model.NodeId;
@@ -99,6 +101,24 @@ class StateFetchTest {
                 .saveAndWait();
 
         assertFailure(/* urgent= */ false, StateResult.Reason.STORE_FULL);
+    }
+
+    @ParameterizedTest
+    @ValueSource(doubles = {0, 0.2})
+    void stateGoesToTheTasksFileWhileItArrives(double faultProbability) {
+        city.faultProbability = faultProbability;
+        ArrayStateFile file = new ArrayStateFile();
+        var _ = winner.store.fetchState(
+                KEY, new FetchRequest(first, List.of(source.id), List.of(), false, false, file), results::add);
+        city.runUntil(() -> !results.isEmpty(), 60_000);
+        long earlyBytes = file.writtenBytes;
+        StateReference second = saveChange();
+
+        assertThat(winner.loadState(KEY, second, file, null)).isInstanceOf(StateResult.Success.class);
+
+        assertThat(file.content).isEqualTo(task.file.content);
+        assertThat(earlyBytes == StoreCity.MIB).isEqualTo(faultProbability == 0);
+        assertThat(file.writtenBytes).isBetween((long) StoreCity.MIB, (long) StoreCity.MIB + StoreCity.CHUNK_BYTES);
     }
 
     private StateReference saveChange() {

@@ -1,5 +1,6 @@
 package io.edgebid.node.state;
 
+import io.edgebid.core.proto.StateChunks;
 import io.edgebid.core.model.StateReferences;
 import io.edgebid.core.proto.StateReference;
 import io.edgebid.core.state.ByteRange;
@@ -39,6 +40,8 @@ final class FileCopies {
     /** The state that the task's file had last. A newer one may have arrived, from which the task does not continue. */
     private @Nullable Manifest fileManifest;
 
+    private @Nullable EarlyLoad earlyLoad;
+
     FileCopies(TaskStates task, StoreContext context) {
         this.task = task;
         this.context = context;
@@ -56,6 +59,25 @@ final class FileCopies {
     void releaseOutdatedManifest() {
         if (fileManifest != null && !fileManifest.equals(task.findNewest())) {
             setFileManifest(null);
+        }
+    }
+
+    /** Has arriving chunks written to {@code file} until the next load. Null ends that. */
+    void setEarlyFile(@Nullable StateFile file) {
+        if (earlyLoad == null || !earlyLoad.getFile().equals(file)) {
+            earlyLoad = file == null ? null : new EarlyLoad(file);
+        }
+    }
+
+    /** The shared batch has the chunks of {@code frame}. */
+    void handleChunks(StateChunks frame) {
+        try {
+            if (earlyLoad != null) {
+                earlyLoad.writeChunks(frame, context.batch());
+            }
+        } catch (StateFileException _) {
+            // The load writes every chunk, and reports the error if it lasts.
+            earlyLoad = null;
         }
     }
 
@@ -121,8 +143,16 @@ final class FileCopies {
             case Load load ->
                 newest == null || StateReferences.isNewer(load.minimum(), newest.state)
                         ? null
-                        : new StateLoad(newest, load.file(), load.base(), context.batch());
+                        : new StateLoad(newest, load.file(), takeMissingChunks(load, newest), context.batch());
         };
+    }
+
+    private BitSet takeMissingChunks(Load load, Manifest manifest) {
+        EarlyLoad early = earlyLoad;
+        earlyLoad = null;
+        return early != null && early.getFile().equals(load.file()) && load.base() == null
+                ? early.findMissingChunks(manifest)
+                : manifest.findChangedChunks(manifest.findBaseNumber(load.base()));
     }
 
     private void continueCopy(FileCopy copy) {

@@ -13,13 +13,13 @@ final class StateLoad implements FileCopy {
     private final BitSet chunks;
     private int nextIndex;
 
-    /** {@code base} is the state that {@code file} has. The batch is shared. */
-    StateLoad(Manifest manifest, StateFile file, @Nullable StateReference base, ChunkBatch batch) {
+    /** {@code chunks} are those that {@code file} lacks. The batch is shared. */
+    StateLoad(Manifest manifest, StateFile file, BitSet chunks, ChunkBatch batch) {
         file.setSizeBytes(manifest.state.getSizeBytes());
         this.manifest = manifest.retain();
         this.file = file;
         this.batch = batch;
-        this.chunks = manifest.findChangedChunks(manifest.findBaseNumber(base));
+        this.chunks = chunks;
     }
 
     @Override

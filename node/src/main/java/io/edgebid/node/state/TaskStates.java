@@ -120,6 +120,7 @@ final class TaskStates {
         if (fetch == null) {
             fetch = new Fetch(this, context, request);
         }
+        copies.setEarlyFile(request.file());
         fetch.start(request, onFetched);
         requestTick();
     }
@@ -129,6 +130,7 @@ final class TaskStates {
         if (fetch != null && id == fetchId) {
             fetch.close();
             fetch = null;
+            copies.setEarlyFile(null);
         }
     }
 
@@ -261,9 +263,11 @@ final class TaskStates {
         }
         Manifest newest = findNewest();
         try {
-            Manifest received = StateReferences.isNewer(frame.getState(), Manifest.findState(newest))
-                    ? downloads.addFrame(source, frame, newest, context.loop().nanoTime())
-                    : null;
+            Manifest received = null;
+            if (StateReferences.isNewer(frame.getState(), Manifest.findState(newest))) {
+                received = downloads.addFrame(source, frame, newest, context.loop().nanoTime());
+                copies.handleChunks(frame);
+            }
             if (!downloads.isEmpty()) {
                 incomingNanos = context.loop().nanoTime();
             }
@@ -277,6 +281,7 @@ final class TaskStates {
             }
             return describePosition();
         } catch (Downloads.BaseMismatchException _) {
+            copies.setEarlyFile(null);
             return describePosition().setRefusal(StateRefusal.STATE_REFUSAL_BASE_MISMATCH);
         } catch (StateException e) {
             setError(e.toFailure().message());
