@@ -61,6 +61,24 @@ Single runs on 4 or 8 cores of a shared 32-core host, with the installed JVM opt
 | Release 0.5.0 | 379 | 335 | 1,538 ms | 4,926 ms |
 | With the queue | 720 | 0 | 271 ms | 228 ms |
 
+## A shorter queue for the state store
+
+In the simulated `metro-small`, bids waited behind the stores' 10 ms on two legs. Two seeds, or one where a cell has one figure; `narrow-rewritten` has 150 states that change wholly, over 100 Mbit/s.
+
+| The stores' target; frames of its own for a stopped task | `metro-small`: wait p99; gap p99, ms | `narrow-rewritten`: gap p99, ms |
+|---|---|---|
+| 10 ms; 1 | 136, 133; 57, 55 | 1,420 |
+| 5 ms; 1 | 126; 50 | |
+| 3 ms; 1 | 130; 49 | |
+| 5 ms, but 10 for a stopped task; 1 | 122, 119; 53, 50 | 1,236 |
+| **5 ms; 3** | 127; 59 | 564, 774 |
+
+- The differences between the last four rows of `metro-small` are about those between seeds.
+- The long gaps were of whichever machine starved. A sender's share is its frames divided by (queue - its target), so an error of 2 ms in one base round trip takes most of another's share. Three frames make that a third as steep.
+- A pause of either process looks like a queue, after which the window grew by a quarter in each round trip. It now doubles while the queue is empty, up to a quarter of its peak.
+- Within a site the smallest frame is 32 KiB. The delay there is a busy processor's, and frames of 8 KiB added to its load.
+- **Open:** on saturated hosts, steady waits for a core still shrink the window between sites, and one slow peer shrinks it for all. A window for each path beside the shared one, which would follow the shortest queue of any path, is the next thing to try.
+
 ## Wrong guesses
 
 - **The round trip of the latency estimator.** It subtracts the peer's delay, and under link emulation the wait in a real queue counts as that. The window saw no queue, and grew to 160 KB on a link

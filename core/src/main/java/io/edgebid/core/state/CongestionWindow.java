@@ -31,7 +31,28 @@ public final class CongestionWindow<P> {
     /** A congested window shrinks at each multiple of this, to measure the round trips with an empty queue. */
     private static final long PROBE_INTERVAL = Timing.fromMillis(4000);
 
-    private record Flight(long sentNanos, int bytes, boolean windowLimited) {}
+    /**
+     * What a sender aims to keep in the link's queue: a delay, plus frames of its own. Senders share the link in proportion to
+     * those frames, and more of them make a share less sensitive to an error in the base round trip.
+     */
+    public enum Urgency {
+        /** Copies of the state store whose task is working. They cost bids the least. */
+        BACKGROUND(2, 1),
+        /** A stored state whose task runs nowhere. */
+        AWAITED(2, INITIAL_FRAME_COUNT),
+        /** Small states and blobs. */
+        NORMAL(1, 1);
+
+        private final int delayDivisor;
+        private final int frameCount;
+
+        Urgency(int delayDivisor, int frameCount) {
+            this.delayDivisor = delayDivisor;
+            this.frameCount = frameCount;
+        }
+    }
+
+    private record Flight(long sentNanos, int bytes, boolean windowLimited, Urgency urgency) {}
 
     private static final class Path {
         final Deque<Flight> flights = new ArrayDeque<>();
@@ -53,6 +74,9 @@ public final class CongestionWindow<P> {
     private double windowBytes;
     /** Below this, the window at least doubles in each round trip. */
     private double slowStartLimitBytes;
+
+    /** The largest window since the latest idle period. */
+    private double peakBytes;
 
     private long activityNanos = Timing.NEVER;
     private long probeNanos = Timing.NEVER;
@@ -115,12 +139,16 @@ public final class CongestionWindow<P> {
      * @param rateNeeded false if the sender is on schedule at the current rate. Growth probes the link by overfilling it
      */
     public void recordSend(P peer, int bytes, long sentNanos, boolean rateNeeded) {
+        recordSend(peer, bytes, sentNanos, rateNeeded, Urgency.NORMAL);
+    }
+
+    public void recordSend(P peer, int bytes, long sentNanos, boolean rateNeeded, Urgency urgency) {
         boolean windowLimited = rateNeeded && 2 * (getFreeBytes(peer, sentNanos) - bytes) <= windowBytes;
         Path path = paths.computeIfAbsent(peer, _ -> new Path());
         if (busyPaths.put(peer, path) == null) {
             path.progressNanos = sentNanos;
         }
-        path.flights.add(new Flight(sentNanos, bytes, windowLimited));
+        path.flights.add(new Flight(sentNanos, bytes, windowLimited, urgency));
         path.inFlightBytes += bytes;
         activityNanos = sentNanos;
     }
@@ -139,9 +167,11 @@ public final class CongestionWindow<P> {
         Path path = paths.computeIfAbsent(peer, _ -> new Path());
         long limitedBytes = 0;
         long acknowledgedBytes = 0;
+        Urgency urgency = Urgency.NORMAL;
         while (!path.flights.isEmpty() && path.flights.getFirst().sentNanos() <= sentNanos) {
             Flight flight = path.flights.removeFirst();
             acknowledgedBytes += flight.bytes();
+            urgency = flight.urgency();
             limitedBytes += flight.windowLimited() ? flight.bytes() : 0;
             path.progressNanos = nowNanos;
             activityNanos = nowNanos;
@@ -169,14 +199,19 @@ public final class CongestionWindow<P> {
         if (acknowledgedBytes > 0 && sentNanos >= drainedNanos) {
             queueDelayNanos = filteredRttNanos - path.baseRttNanos;
             queueNanos = nowNanos;
-            adjustWindow(path.baseRttNanos, filteredRttNanos, acknowledgedBytes, limitedBytes, queueEmpty);
+            adjustWindow(urgency, path.baseRttNanos, filteredRttNanos, acknowledgedBytes, limitedBytes, queueEmpty);
         }
     }
 
-    /** Over one round trip, the window is multiplied by (target round trip / measured one), and gains one frame. */
+    /** Over one round trip, the window is multiplied by (target round trip / measured one), and gains the urgency's frames. */
     private void adjustWindow(
-            long baseRttNanos, long rttNanos, long acknowledgedBytes, long limitedBytes, boolean queueEmpty) {
-        long targetRttNanos = baseRttNanos + Math.max(TARGET_DELAY, baseRttNanos >> 2);
+            Urgency urgency,
+            long baseRttNanos,
+            long rttNanos,
+            long acknowledgedBytes,
+            long limitedBytes,
+            boolean queueEmpty) {
+        long targetRttNanos = baseRttNanos + Math.max(TARGET_DELAY, baseRttNanos >> 2) / urgency.delayDivisor;
         double gain = (double) targetRttNanos / Math.max(1, rttNanos) - 1;
         if (gain < 0) {
             slowStartLimitBytes = 0;
@@ -185,18 +220,23 @@ public final class CongestionWindow<P> {
             // After an idle period each round trip may lie in a task's gap. After a probe, other senders share the
             // link.
             gain = queueEmpty && slowStartLimitBytes == MAX_BYTES ? IDLE_LINK_GAIN : 1;
+        } else if (queueEmpty && windowBytes < peakBytes / 2 / 2) {
+            // What shrank the window has left no queue, so it was a pause of either process.
+            gain = 1;
         } else {
             gain = Math.min(gain, 1);
         }
-        double changeBytes =
-                limitedBytes * (double) frameBytes / windowBytes + (gain < 0 ? acknowledgedBytes : limitedBytes) * gain;
+        double changeBytes = limitedBytes * (double) urgency.frameCount * frameBytes / windowBytes
+                + (gain < 0 ? acknowledgedBytes : limitedBytes) * gain;
         windowBytes = Math.clamp(windowBytes + changeBytes, frameBytes, MAX_BYTES);
+        peakBytes = Math.max(peakBytes, windowBytes);
     }
 
     private void resetIfDue(long nowNanos) {
         if (nowNanos - activityNanos > Timing.BURST_DURATION && busyPaths.isEmpty()) {
             windowBytes = INITIAL_FRAME_COUNT * frameBytes;
             slowStartLimitBytes = MAX_BYTES;
+            peakBytes = 0;
         }
         if (nowNanos < nextProbeNanos) {
             return;

@@ -1,9 +1,9 @@
 package io.edgebid.core.state;
 
-import org.jspecify.annotations.Nullable;
 import io.edgebid.core.model.NodeId;
 import io.edgebid.core.proto.StateReference;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Asks for a task's state from other nodes.
@@ -16,7 +16,12 @@ import java.util.List;
  * @param file the task's, if it has no state and no reader yet. The store may write to it before the load
  */
 public record FetchRequest(
-        StateReference expected, List<NodeId> holders, List<NodeId> otherNodes, boolean urgent, boolean copyOptional, @Nullable StateFile file) {
+        StateReference expected,
+        List<NodeId> holders,
+        List<NodeId> otherNodes,
+        boolean urgent,
+        boolean copyOptional,
+        @Nullable StateFile file) {
     public FetchRequest(StateReference expected, List<NodeId> holders, List<NodeId> otherNodes, boolean urgent) {
         this(expected, holders, otherNodes, urgent, /* copyOptional= */ false, null);
     }

@@ -74,7 +74,7 @@ final class StateRestore {
                 states.getSelector().listNodes(assignment.getOrigin()),
                 /* urgent= */ assignment.getExecutionId() != 0,
                 assignment.getStateOptional(),
- findUnusedFile(assignment));
+                findUnusedFile(assignment));
         Runnable previousCanceller = fetchCanceller;
         fetchCanceller = states.getStore().fetchState(stored.getKey(), request, fetched -> {
             if (requestId != requestCount) {
@@ -112,7 +112,9 @@ final class StateRestore {
     private @Nullable StateFile findUnusedFile(Assignment assignment) {
         try {
             return file == null
-                    ? executor.findStateFile(assignment, assignment.getCheckpoint().getStored().getState().getSizeBytes())
+                    ? executor.findStateFile(
+                            assignment,
+                            assignment.getCheckpoint().getStored().getState().getSizeBytes())
                     : null;
         } catch (StateFileException _) {
             // The load reports it.

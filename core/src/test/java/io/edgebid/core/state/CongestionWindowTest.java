@@ -3,6 +3,7 @@ package io.edgebid.core.state;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.edgebid.core.model.Timing;
+import io.edgebid.core.state.CongestionWindow.Urgency;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -29,6 +30,7 @@ class CongestionWindowTest {
     private List<CongestionWindow<String>> windows;
     private long[] acknowledgedBytes;
     private long[] lastArrivalNanos;
+    private Urgency urgency = Urgency.NORMAL;
     private double linkMbps;
     private double rttMillis;
     private double jitterMillis;
@@ -77,6 +79,30 @@ class CongestionWindowTest {
     }
 
     @Test
+    void windowRecoversQuicklyFromAPauseOfItsPeer() {
+        startLink(1000, 40, 0, 1);
+        runSeconds(9);
+
+        // Two round trips' acknowledgements wait for the pause.
+        for (int count = 0; count < 2; count++) {
+            nowNanos += Timing.fromMillis(300);
+            runSeconds(0.001);
+        }
+
+        assertThat(runSeconds(1)).isGreaterThan(0.6);
+    }
+
+    @Test
+    void backgroundSenderKeepsAShorterQueue() {
+        urgency = Urgency.BACKGROUND;
+        startLink(1000, 20, 0, 3);
+        runSeconds(5);
+
+        assertThat(runSeconds(10)).isGreaterThan(0.9);
+        assertThat(computeP99DelayMillis()).isLessThan(8);
+    }
+
+    @Test
     void silentPeerBlocksOnlyItself() {
         CongestionWindow<String> window = new CongestionWindow<>(FRAME_BYTES);
         while (window.canSend("silent", 0)) {
@@ -112,7 +138,7 @@ class CongestionWindowTest {
     }
 
     /** Returns the share of the link's rate that was acknowledged. */
-    private double runSeconds(int seconds) {
+    private double runSeconds(double seconds) {
         queueDelays.clear();
         acknowledgedBytes = new long[windows.size()];
         long frameCount = 0;
@@ -130,7 +156,7 @@ class CongestionWindowTest {
     private void sendFrames(int senderIndex) {
         CongestionWindow<String> window = windows.get(senderIndex);
         while (window.canSend(PEER, nowNanos)) {
-            window.recordSend(PEER, FRAME_BYTES, ++nowNanos, true);
+            window.recordSend(PEER, FRAME_BYTES, ++nowNanos, true, urgency);
             queueDelays.add(Math.max(0, linkFreeNanos - nowNanos));
             linkFreeNanos = Math.max(linkFreeNanos, nowNanos) + (long) (FRAME_BYTES * 8000 / linkMbps);
             lastArrivalNanos[senderIndex] = Math.max(

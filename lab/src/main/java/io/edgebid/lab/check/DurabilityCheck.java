@@ -275,6 +275,11 @@ record DurabilityCheck(RunIndex run, Consumer<Violation> violations) {
 
     private void checkMissingTask(TaskTimeline task, SpareCapacity spareCapacity) {
         long endUs = run.getEndUs();
+        // Large states take turns on their link, so a move may still be under way.
+        if (run.hasLargeCheckpoint(task.id())
+                && Move.listMoves(task, run.getClockErrorUs()).stream().anyMatch(move -> move.isHandoverAt(endUs))) {
+            return;
+        }
         Interval retryInterval = new Interval(endUs - MAX_RETRY_US, endUs);
         // The task's own commitment is room too.
         task.reservations().stream()

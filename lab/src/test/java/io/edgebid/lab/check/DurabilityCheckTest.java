@@ -231,6 +231,21 @@ class DurabilityCheckTest extends CheckerFixture {
         assertBrokenRule(expectedRule);
     }
 
+    @ParameterizedTest
+    @CsvSource({"a, 22000,", "a, 22001, TASK_LOST", "other, 22000, TASK_LOST"})
+    void allowsOnlyALargeStateToBeInAShortHandoverAtTheSettlingTime(String largeTask, long startMs, Rule expectedRule) {
+        record.setSettledMs(20_000)
+                .setLargeCheckpointTasks(largeTask)
+                .addPreload("a", 0, 19_000, Reason.SUSPENDED)
+                .setCause(LedgerLine.Cause.OFFLOAD)
+                .addCommitment("a", HOST, 0, 18_000, END_MS)
+                .addExecution("a", HOST, 0, startMs, END_MS, null, 2);
+
+        assertThat(Checker.findViolations(new RunIndex(record.build())).stream()
+                        .anyMatch(found -> found.rule() == Rule.TASK_LOST))
+                .isEqualTo(expectedRule != null);
+    }
+
     @Test
     void excusesMissingTaskOnlyWithoutRoomWithinLimit() {
         record.addPreload("a", 0, 1000, null);

@@ -213,7 +213,7 @@ public final class Node implements NodeService, PausableNode, FrameReceiver {
     /** Takes a frame of the state store's network, on that store's loop. */
     public void receiveStateFrame(NodeId sender, Frame frame) {
         if (stateService != null && frame.hasStateTransfer() && !sender.equals(settings.id())) {
-            if (filter.isValid(frame)) {
+            if (filter.isValidTransfer(frame)) {
                 stateService.handleTransfer(sender, frame.getStateTransfer());
             } else {
                 // Reports it like any other invalid frame.

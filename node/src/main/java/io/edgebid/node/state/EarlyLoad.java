@@ -35,7 +35,11 @@ final class EarlyLoad {
             state = frame.getState();
             file.setSizeBytes(state.getSizeBytes());
         }
-        file.writeBytes(batch.format.getOffset(chunkCount), batch.data, 0, frame.getData().size());
+        file.writeBytes(
+                batch.format.getOffset(chunkCount),
+                batch.data,
+                0,
+                frame.getData().size());
         chunkCount += batch.count;
     }
 

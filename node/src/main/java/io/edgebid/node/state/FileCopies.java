@@ -1,7 +1,7 @@
 package io.edgebid.node.state;
 
-import io.edgebid.core.proto.StateChunks;
 import io.edgebid.core.model.StateReferences;
+import io.edgebid.core.proto.StateChunks;
 import io.edgebid.core.proto.StateReference;
 import io.edgebid.core.state.ByteRange;
 import io.edgebid.core.state.SaveRequest;

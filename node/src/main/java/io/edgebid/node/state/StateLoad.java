@@ -1,9 +1,7 @@
 package io.edgebid.node.state;
 
-import io.edgebid.core.proto.StateReference;
 import io.edgebid.core.state.StateFile;
 import java.util.BitSet;
-import org.jspecify.annotations.Nullable;
 
 /** Copies the chunks of a stored state that a task's file lacks to that file. */
 final class StateLoad implements FileCopy {

@@ -90,8 +90,8 @@ public final class StateService implements StateStore {
         this.disk = disk;
         this.network = network;
         this.batch = new ChunkBatch(settings.format());
-        this.inSiteScheduler = new UploadScheduler(loop, network, batch);
-        this.crossSiteScheduler = new UploadScheduler(loop, network, batch);
+        this.inSiteScheduler = new UploadScheduler(loop, network, batch, UploadScheduler.LOCAL_FRAME_BYTES);
+        this.crossSiteScheduler = new UploadScheduler(loop, network, batch, UploadScheduler.UPLINK_FRAME_BYTES);
     }
 
     @Override

@@ -73,6 +73,11 @@ final class Target {
         return new StateStatus.Copy(findReceived(), findDurable(), available);
     }
 
+    /** Returns whether the task runs nowhere until this node has its newest state. */
+    boolean isAwaited() {
+        return winner && (urgent || isFinal(task.findNewest()));
+    }
+
     boolean isSilent() {
         return scheduler.isSilent(node);
     }
@@ -270,7 +275,7 @@ final class Target {
             return;
         }
         task.requestTick();
-        if (winner && (urgent || isFinal(newest))) {
+        if (isAwaited()) {
             scheduler.enqueue(this, UploadScheduler.Priority.FINAL, unsentBytes);
         } else if (winner || isFinal(newest)) {
             // A stop is reported only once another node has its state.
@@ -282,7 +287,7 @@ final class Target {
 
     private boolean isUploadDue(@Nullable Manifest newest) {
         if (winner) {
-            return urgent || isFinal(newest) || !isCopyDeferred();
+            return isAwaited() || !isCopyDeferred();
         }
         return periodicDue || isFinal(newest) || uploadNanos == Timing.NEVER || task.getUploadIntervalNanos() == 0;
     }

@@ -265,7 +265,8 @@ final class TaskStates {
         try {
             Manifest received = null;
             if (StateReferences.isNewer(frame.getState(), Manifest.findState(newest))) {
-                received = downloads.addFrame(source, frame, newest, context.loop().nanoTime());
+                received =
+                        downloads.addFrame(source, frame, newest, context.loop().nanoTime());
                 copies.handleChunks(frame);
             }
             if (!downloads.isEmpty()) {

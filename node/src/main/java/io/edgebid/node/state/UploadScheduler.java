@@ -9,6 +9,7 @@ import io.edgebid.core.proto.StateChunks;
 import io.edgebid.core.proto.StateQuery;
 import io.edgebid.core.proto.StateTransfer;
 import io.edgebid.core.state.CongestionWindow;
+import io.edgebid.core.state.CongestionWindow.Urgency;
 import io.edgebid.node.platform.EventLoop;
 import java.util.ArrayDeque;
 import java.util.Comparator;
@@ -30,7 +31,10 @@ import org.jspecify.annotations.Nullable;
  */
 final class UploadScheduler {
     /** Each sender keeps about this much in a congested link's queue. */
-    private static final int MIN_FRAME_BYTES = 2 * ChunkFormat.NOMINAL_CHUNK_BYTES;
+    static final int UPLINK_FRAME_BYTES = 2 * ChunkFormat.NOMINAL_CHUNK_BYTES;
+
+    /** A quarter of a millisecond at 1 Gbit/s. A delay within a site is mostly a busy processor's, which smaller frames would only load more. */
+    static final int LOCAL_FRAME_BYTES = 8 * ChunkFormat.NOMINAL_CHUNK_BYTES;
 
     /** A task that is slower to stop loses its reservation, so that it does not keep the link idle. */
     private static final long RESERVATION_TIMEOUT = Timing.fromMillis(200);
@@ -62,7 +66,8 @@ final class UploadScheduler {
     private final EventLoop loop;
     private final FrameSender network;
     private final ChunkBatch batch;
-    private final CongestionWindow<NodeId> window = new CongestionWindow<>(MIN_FRAME_BYTES);
+    private final CongestionWindow<NodeId> window;
+    private final int minFrameBytes;
     private final Map<Target, Entry> entries = new HashMap<>();
     private final Map<Priority, NavigableSet<Entry>> queues = new EnumMap<>(Priority.class);
     private final Map<Target, Reservation> reservations = new LinkedHashMap<>();
@@ -82,7 +87,9 @@ final class UploadScheduler {
 
     private boolean runRequested;
 
-    UploadScheduler(EventLoop loop, FrameSender network, ChunkBatch batch) {
+    UploadScheduler(EventLoop loop, FrameSender network, ChunkBatch batch, int minFrameBytes) {
+        this.minFrameBytes = minFrameBytes;
+        this.window = new CongestionWindow<>(minFrameBytes);
         this.loop = loop;
         this.network = network;
         this.batch = batch;
@@ -140,7 +147,8 @@ final class UploadScheduler {
     void sendChunks(Target target, Upload upload, StateChunks frame) {
         sendTransfer(target, StateTransfer.newBuilder().setChunks(frame));
         int bytes = (int) batch.format.toNominalBytes(frame.getData().size());
-        window.recordSend(target.getNode(), bytes, lastSentNanos, /* rateNeeded= */ true);
+        Urgency urgency = target.isAwaited() ? Urgency.AWAITED : Urgency.BACKGROUND;
+        window.recordSend(target.getNode(), bytes, lastSentNanos, /* rateNeeded= */ true, urgency);
         sentBytes += bytes;
         bucket.recordCost((long) (bytes * 8000.0 / rateMbps), lastSentNanos);
         Peer peer = peers.computeIfAbsent(target.getNode(), _ -> new Peer());
@@ -250,11 +258,12 @@ final class UploadScheduler {
 
     private boolean sendFrame(Entry entry, long reservedBytes, long nowNanos) {
         long freeBytes = window.getFreeBytes(entry.target().getNode(), nowNanos) - reservedBytes;
-        if (freeBytes < MIN_FRAME_BYTES || (rateMbps < Double.POSITIVE_INFINITY && bucket.getNextNanos() > nowNanos)) {
+        if (freeBytes < UPLINK_FRAME_BYTES
+                || (rateMbps < Double.POSITIVE_INFINITY && bucket.getNextNanos() > nowNanos)) {
             return false;
         }
         // Several frames to a window keep the replies coming.
-        long frameBytes = Math.min(freeBytes, Math.max(MIN_FRAME_BYTES, window.getWindowBytes(nowNanos) / 4));
+        long frameBytes = Math.min(freeBytes, Math.max(minFrameBytes, window.getWindowBytes(nowNanos) / 4));
         boolean periodic = entry.priority() == Priority.PERIODIC;
         if (periodic) {
             // It returns at the end of the queue.
@@ -264,7 +273,7 @@ final class UploadScheduler {
         entry.target()
                 .sendFrame(batch, (int) Math.min(ChunkBatch.CAPACITY, frameBytes / ChunkFormat.NOMINAL_CHUNK_BYTES));
         periodicCreditBytes =
-                Math.max(-MIN_FRAME_BYTES, periodicCreditBytes + (periodic ? -1 : 1) * (sentBytes - previousBytes));
+                Math.max(-minFrameBytes, periodicCreditBytes + (periodic ? -1 : 1) * (sentBytes - previousBytes));
         return true;
     }
 

@@ -64,9 +64,14 @@ public final class FrameFilter {
         return valid;
     }
 
-    /** Returns whether {@link #filterFrame} would pass the whole frame. Callable from any thread. */
-    public boolean isValid(Frame frame) {
-        return FrameValidator.validateFrame(frame, self.site()).problem() == null;
+    /** Returns whether {@link #filterFrame} would pass a state transfer. Callable from any thread. */
+    public boolean isValidTransfer(Frame frame) {
+        Frame.Builder header = frame.toBuilder();
+        if (frame.getStateTransfer().hasChunks()) {
+            // The validator would copy the data, whose length the store checks.
+            header.getStateTransferBuilder().getChunksBuilder().clearData();
+        }
+        return FrameValidator.validateFrame(header.build(), self.site()).problem() == null;
     }
 
     /** Such a peer would ignore fields that keep a task from running twice, or from losing its state. */
