@@ -108,7 +108,7 @@ public final class RetryLoop {
         long nowNanos = scheduler.nanoTime();
         long slowDelayNanos = attemptNanos + NodeSelector.SLOW_ATTEMPT_TIMEOUT_NANOS - nowNanos;
         // Silence is usual at a saturated site, and a duplicate would add to its load.
-        long delayNanos = slowDelayNanos > 0 && detector.isSaturated()
+        long delayNanos = slowDelayNanos > 0 && attemptedNodes.cardinality() == 1 && detector.isSaturated()
                 ? Math.min(slowDelayNanos, NodeSelector.SILENCE_TIMEOUT_NANOS)
                 : selector.requestDuplicate(nodeIndex, attemptNanos, nowNanos);
         if (delayNanos > 0) {

@@ -9,7 +9,8 @@ import java.util.List;
 import java.util.PriorityQueue;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Three nodes on virtual time. Node 0 leads, and answers no request unless a test says so. */
 class FailureDetectorTest implements FailureDetector.Environment {
@@ -42,17 +43,14 @@ class FailureDetectorTest implements FailureDetector.Environment {
         assertThat(call.attemptedNodes).containsExactly(0, 1);
     }
 
-    @Test
-    @ExpectedToFail(
-            value =
-                    "Known issue: a call that the other nodes have failed waits for the silent node before its next pass",
-            withExceptions = AssertionError.class)
-    void retriesTheRespondingNodesOfASaturatedSiteWithoutWaitingForTheSilentOne() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void retriesTheRespondingNodesWithoutWaitingForTheSilentOne(boolean siteSaturated) {
         startCallsAndPauseLeader(1);
         advanceTime(70);
         queries.getFirst().answer(1, true);
         advanceTime(10);
-        saturated = true;
+        saturated = siteSaturated;
         TestCall call = new TestCall();
 
         call.failAttempt(1);
