@@ -40,9 +40,11 @@ public record AotCache(
                 : processCount == 1 && hostOptions.isEmpty() ? JvmProfile.PRODUCTION : JvmProfile.COMPACT;
         NodeJvm jvm = prepareProfile(profile, processCount, hostOptions);
         // Not part of the cache's name, since one cache serves every size of the heap.
-        return profile == JvmProfile.COMPACT
-                ? jvm.withOptions(HostMemory.listHeapOptions(processCount)).withOptions(userOptions)
-                : jvm;
+        return jvm.withOptions(
+                        profile == JvmProfile.COMPACT
+                                ? HostMemory.listHeapOptions(processCount)
+                                : HostMemory.listProductionHeapOptions(processCount))
+                .withOptions(userOptions);
     }
 
     @Override

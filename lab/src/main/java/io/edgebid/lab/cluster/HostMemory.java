@@ -25,6 +25,11 @@ public final class HostMemory {
 
     private static final Path MEMINFO_FILE = Path.of("/proc/meminfo");
 
+    /** As in bin/node.options. */
+    private static final double PRODUCTION_HEAP_PERCENT = 4;
+
+    private static final double MAX_TOTAL_HEAP_PERCENT = 50;
+
     private HostMemory() {}
 
     public static void checkCapacity(int processCount) throws IOException {
@@ -44,6 +49,13 @@ public final class HostMemory {
         return youngMib <= COMPACT_YOUNG_GENERATION_MIB
                 ? List.of()
                 : List.of("-Xms%dm".formatted(2 * youngMib), "-Xmn%dm".formatted(youngMib));
+    }
+
+    /** Returns the options that keep the pre-touched heaps of production nodes within half of this host's memory. */
+    public static List<String> listProductionHeapOptions(int processCount) {
+        return processCount * PRODUCTION_HEAP_PERCENT <= MAX_TOTAL_HEAP_PERCENT
+                ? List.of()
+                : List.of("-XX:InitialRAMPercentage=" + MAX_TOTAL_HEAP_PERCENT / processCount);
     }
 
     private static long readTotalMib() {
