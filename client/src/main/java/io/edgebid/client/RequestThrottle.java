@@ -15,14 +15,17 @@ import java.util.function.Supplier;
 
 /**
  * Limits the open placement requests at a site that lacks the processor time even to refuse them. That takes two signs at
- * once: a node answers a ping late, and requests queue at the site (journal/one-limiter.md). It has no I/O or clock of its
+ * once: the site leaves all requests unanswered, and a node answers a ping late (journal/one-limiter.md). It has no I/O or clock of its
  * own, and is confined to one event loop.
  */
 final class RequestThrottle {
-    /** The limit is the number of answers within this time, so by Little's law it bounds the mean wait. */
-    private static final long TARGET_WAIT_NANOS = MILLISECONDS.toNanos(300);
+    /**
+     * The limit is the number of answers within this time, so by Little's law it bounds the mean wait. It must exceed the
+     * wait at a slow site without a queue, where the limit would otherwise shrink itself.
+     */
+    private static final long TARGET_WAIT_NANOS = MILLISECONDS.toNanos(600);
 
-    /** The limit begins once a request has been open this long, so a burst of this length is sent whole. */
+    /** A site is stalled once it has answered nothing for this long, so a burst of this length is sent whole. */
     private static final long BURST_ALLOWANCE_NANOS = MILLISECONDS.toNanos(200);
 
     /** Enough requests to share the site's commits, and to raise the limit again after a stall. */
@@ -50,12 +53,13 @@ final class RequestThrottle {
 
     private long sequenceNumber;
     private long starvationEndNanos;
+    private long lastAnswerNanos;
 
     /** {@code hasSilentNode} says whether a node's answer to a ping is overdue. */
     RequestThrottle(Scheduler scheduler, BooleanSupplier hasSilentNode) {
         this.hasSilentNode = hasSilentNode;
         this.scheduler = scheduler;
-        starvationEndNanos = scheduler.nanoTime();
+        starvationEndNanos = lastAnswerNanos = scheduler.nanoTime();
     }
 
     /** Runs exactly one of the callbacks, now or within {@link #QUEUE_TIMEOUT_NANOS} of {@code calledNanos}. */
@@ -86,28 +90,38 @@ final class RequestThrottle {
                 .forEach(this::sendRequest);
     }
 
+    /** One slow node of a site that answers is no sign. It only prolongs a limit that is in effect. */
     void recordLatePing() {
-        starvationEndNanos = scheduler.nanoTime() + LATE_PING_RETENTION_NANOS;
+        if (isStalled() || isLimiting()) {
+            starvationEndNanos = scheduler.nanoTime() + LATE_PING_RETENTION_NANOS;
+        }
     }
 
-    /** Returns whether the site shows both signs. */
+    /** Returns whether a new request must wait, and may be refused. */
     boolean isLimiting() {
-        return isAtLimit() && scheduler.nanoTime() - starvationEndNanos < 0;
+        return scheduler.nanoTime() - starvationEndNanos < 0 && isAtLimit();
     }
 
-    /** A site that answers nothing may be too busy even for a ping, or in a failover. Requests wait, but are not refused. */
+    /** A silent node may be too busy even for a ping, or have failed. Requests then wait, but are not refused. */
     private boolean mustWait() {
-        return isLimiting() || (isAtLimit() && answerTimesNanos.isEmpty() && hasSilentNode.getAsBoolean());
+        return isLimiting() || (isStalled() && hasSilentNode.getAsBoolean());
+    }
+
+    private boolean isStalled() {
+        return scheduler.nanoTime() - lastAnswerNanos >= BURST_ALLOWANCE_NANOS && isAtLimit();
     }
 
     private boolean isAtLimit() {
-        long nowNanos = scheduler.nanoTime();
-        while (!answerTimesNanos.isEmpty() && nowNanos - answerTimesNanos.element() >= TARGET_WAIT_NANOS) {
-            answerTimesNanos.remove();
-        }
+        removeOldAnswers();
         return sentNanosBySequenceNumber.size() >= Math.max(MIN_OPEN_COUNT, answerTimesNanos.size())
                 && (!waiting.isEmpty()
-                        || nowNanos - sentNanosBySequenceNumber.firstEntry().getValue() >= BURST_ALLOWANCE_NANOS);
+                        || scheduler.nanoTime() - sentNanosBySequenceNumber.firstEntry().getValue() >= BURST_ALLOWANCE_NANOS);
+    }
+
+    private void removeOldAnswers() {
+        while (!answerTimesNanos.isEmpty() && scheduler.nanoTime() - answerTimesNanos.element() >= TARGET_WAIT_NANOS) {
+            answerTimesNanos.remove();
+        }
     }
 
     private void sendWaitingRequests() {
@@ -122,8 +136,10 @@ final class RequestThrottle {
         var _ = entry.sender().get().thenAccept(served -> {
             sentNanosBySequenceNumber.remove(entry.sequenceNumber());
             if (served) {
+                removeOldAnswers();
                 answerTimesNanos.add(scheduler.nanoTime());
             }
+            lastAnswerNanos = scheduler.nanoTime();
             sendWaitingRequests();
         });
     }

@@ -26,7 +26,10 @@ class RequestThrottleTest implements Scheduler {
     private long nowNanos;
     private long timerCount;
 
-    private long siteIdleNanos;
+    /** The site stalls at first, as the onset of an overload makes it. */
+    private long siteIdleNanos = MILLISECONDS.toNanos(250);
+
+    private long latencyNanos;
     private int timelyCount;
     private boolean pingsLate = true;
     private boolean silent;
@@ -53,8 +56,17 @@ class RequestThrottleTest implements Scheduler {
     }
 
     @Test
-    void sendsEverythingToASiteThatKeepsUpAlthoughItsPingsAreLate() {
-        siteIdleNanos = MILLISECONDS.toNanos(250);
+    void sendsEverythingToASiteThatStillAnswersAlthoughItsPingsAreLate() {
+        siteIdleNanos = 0;
+
+        offerLoad(2_000, MILLISECONDS.toNanos(1));
+
+        assertThat(sentIds).hasSize(2_000);
+    }
+
+    @Test
+    void sendsEverythingToASlowSiteThatKeepsUpAfterAStall() {
+        latencyNanos = MILLISECONDS.toNanos(200);
 
         offerLoad(2_000, SERVICE_NANOS);
         advanceTime(MILLISECONDS.toNanos(500));
@@ -64,7 +76,6 @@ class RequestThrottleTest implements Scheduler {
 
     @Test
     void sendsEachBurstWhole() {
-        throttle.recordLatePing();
         for (int burstCount = 1; burstCount <= 2; burstCount++) {
             offerLoad(500, 400_000);
 
@@ -81,7 +92,7 @@ class RequestThrottleTest implements Scheduler {
 
         offerLoad(900, MILLISECONDS.toNanos(2));
 
-        assertThat(sentIds.size() - sentCount).isLessThan(100);
+        assertThat(sentIds.size() - sentCount).isLessThanOrEqualTo(120);
     }
 
     @Test
@@ -139,7 +150,7 @@ class RequestThrottleTest implements Scheduler {
         sentIds.add(taskId);
         CompletableFuture<Boolean> served = new CompletableFuture<>();
         siteIdleNanos = Math.max(siteIdleNanos, nowNanos) + SERVICE_NANOS;
-        var _ = schedule(siteIdleNanos - nowNanos, () -> {
+        var _ = schedule(siteIdleNanos + latencyNanos - nowNanos, () -> {
             timelyCount += nowNanos - calledNanos < MILLISECONDS.toNanos(2_000) ? 1 : 0;
             if (pingsLate) {
                 throttle.recordLatePing();
