@@ -115,7 +115,9 @@ final class RequestThrottle {
         removeOldAnswers();
         return sentNanosBySequenceNumber.size() >= Math.max(MIN_OPEN_COUNT, answerTimesNanos.size())
                 && (!waiting.isEmpty()
-                        || scheduler.nanoTime() - sentNanosBySequenceNumber.firstEntry().getValue() >= BURST_ALLOWANCE_NANOS);
+                        || scheduler.nanoTime()
+                                        - sentNanosBySequenceNumber.firstEntry().getValue()
+                                >= BURST_ALLOWANCE_NANOS);
     }
 
     private void removeOldAnswers() {
