@@ -14,7 +14,7 @@ public final class SchedulingDelay {
     private static final long SATURATED_DELAY = Timing.fromMillis(4);
 
     /** A real failover is slower by this factor, and must still end within a request's timeout. */
-    private static final double MAX_TIMEOUT_FACTOR = 4;
+    public static final double MAX_TIMEOUT_FACTOR = 4;
 
     private double averageNanos;
     private long sampleNanos = Timing.NEVER;

@@ -47,6 +47,10 @@ final class RaftScheduler implements RaftNodeExecutor, InstantSource {
     private double stallNanos;
 
     private long stallUpdateNanos;
+    /** The highest timeout factor that a leader has had lately. Its successor gets the same load, and starts cold. */
+    private double leaderFactor = 1;
+
+    private long leaderFactorNanos = Timing.NEVER;
     private long preVoteRoundTripNanos;
     private @Nullable Runnable preVoteTimeout;
     private boolean heartbeatRunning;
@@ -112,7 +116,7 @@ final class RaftScheduler implements RaftNodeExecutor, InstantSource {
         if (task instanceof PreVoteTimeoutTask) {
             preVoteTimeout = task;
         }
-        long delayNanos = (long) (schedulingDelay.getTimeoutFactor() * unit.toNanos(delay) / TIME_SCALE);
+        long delayNanos = (long) (getTimeoutFactor() * unit.toNanos(delay) / TIME_SCALE);
         // A candidate that gives up before its votes can have arrived only starts the next term.
         scheduleNanos(
                 task instanceof LeaderElectionTimeoutTask ? delayNanos + preVoteRoundTripNanos : delayNanos, task);
@@ -150,9 +154,30 @@ final class RaftScheduler implements RaftNodeExecutor, InstantSource {
 
     /** Returns how long this node may be silent between fast heartbeats without having failed. */
     long getFastTimeoutNanos() {
-        return schedulingDelay.isSaturated()
+        return getTimeoutFactor() > 1
                 ? LEADER_TIMEOUT_NANOS
                 : MIN_FAST_TIMEOUT_NANOS + (long) (STALL_FACTOR * stallNanos);
+    }
+
+    /** Returns how much longer this node's own delays make its timeouts, for its followers to do the same. */
+    int getOwnExtensionPercent() {
+        return (int) (100 * (schedulingDelay.getTimeoutFactor() - 1));
+    }
+
+    void recordLeaderExtension(int percent) {
+        double factor = Math.min(1 + percent / 100.0, SchedulingDelay.MAX_TIMEOUT_FACTOR);
+        if (factor >= getLeaderFactor()) {
+            leaderFactor = factor;
+            leaderFactorNanos = loop.nanoTime();
+        }
+    }
+
+    private double getLeaderFactor() {
+        return leaderFactor > 1 && loop.nanoTime() - leaderFactorNanos < Timing.MAX_BURST_DURATION ? leaderFactor : 1;
+    }
+
+    private double getTimeoutFactor() {
+        return Math.max(schedulingDelay.getTimeoutFactor(), getLeaderFactor());
     }
 
     /** Makes a follower's last message from its leader older than the leader timeout, so that it grants votes. */
@@ -163,8 +188,7 @@ final class RaftScheduler implements RaftNodeExecutor, InstantSource {
     private void advanceClock() {
         long nowNanos = loop.nanoTime();
         // On a saturated host a silent leader is probably only slow, and an election would add load.
-        runningNanos +=
-                (long) (Math.min(nowNanos - lastReadNanos, MAX_CLOCK_STEP_NANOS) / schedulingDelay.getTimeoutFactor());
+        runningNanos += (long) (Math.min(nowNanos - lastReadNanos, MAX_CLOCK_STEP_NANOS) / getTimeoutFactor());
         lastReadNanos = nowNanos;
     }
 

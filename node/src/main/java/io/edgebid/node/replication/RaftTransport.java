@@ -44,7 +44,9 @@ final class RaftTransport implements Transport {
                 PacketCodec.encodeMessage(message, local.getLoop().nanoTime());
         member.getPipeline().recordPacket(recipient, packet, local.getLoop().nanoTime());
         if (message instanceof AppendEntriesRequest) {
-            packet.setAppendSequence(++appendCount);
+            packet.setAppendSequence(++appendCount)
+                    .setTimeoutExtensionPercent(member.getScheduler().getOwnExtensionPercent());
+            member.getScheduler().recordLeaderExtension(packet.getTimeoutExtensionPercent());
         } else if (message instanceof AppendEntriesSuccessResponse) {
             member.getWriter().sendAcknowledgement(recipient, packet);
             return;
@@ -96,6 +98,7 @@ final class RaftTransport implements Transport {
         if (packet.getType() == RaftPacket.Type.PRE_VOTE_RESPONSE && packet.getTerm() > state.term() + 1) {
             node.toFollower(packet.getTerm());
         }
+        member.getScheduler().recordLeaderExtension(packet.getTimeoutExtensionPercent());
         AppendPipeline pipeline = member.getPipeline();
         node.handle(PacketCodec.decodeMessage(
                 sender, pipeline.adjustPacket(sender, packet), local.getLoop().nanoTime()));

@@ -248,6 +248,10 @@ final class VoterReplacement {
             // too.
             return 0;
         }
+        if (!local.isLeaving() && leader.listOtherVoters().stream().noneMatch(peers::isLeaving)) {
+            // To a leader with a backlog, every follower seems silent.
+            return 0;
+        }
         long stayingCount =
                 leader.listOtherVoters().stream().filter(this::isStaying).count() + (local.isLeaving() ? 0 : 1);
         return leader.getQuorum() - stayingCount;
