@@ -59,14 +59,15 @@ The first version took any second without an envelope for such a cut, which an i
 
 We first blamed the estimate, whose window outlasts a delay, and capped it by the latest two probes. On real processes 49 tasks still moved to another host.
 Their searches had begun in the delay's last second, and found a winner just after its end. Refusing such an award if the source is within the limit again was not enough either, since the source's next probe can be 2 s away.
-It is now also refused for 3 s after the winner's own link has recovered. `BadBackhaulTest` has the case, which has not been repeated on real processes since.
+It is now also refused for 3 s after the winner's own link has recovered. On real processes, delays of 1, 2 and 4 s then moved no task, and one of 8 s moved 79 of 164, all of them home.
 
 ## Results
 
-The city of the first table, on 8 cores. One run each, with no violation.
+The city of the first table, on 8 cores. No run had a violation.
 
 | Fault | Result |
 |---|---|
 | Three cuts of 3 s and one of 5 s, with a timeout of 5 s | None of about 120 remote tasks stopped |
-| A district loses its backhaul | Other origins' 15 chats there ran nowhere for under 1 s each. Three whose origin was cut off too waited for it |
+| The same cuts, with that timeout on each task and none on the site | None of 100 to 126 remote tasks stopped |
+| A district loses its backhaul, in two runs | Other origins' 15 and 13 chats there ran nowhere for under 1 s each. Three and four whose origin was cut off too waited for it |
 | A full origin is cut off | Its own tasks had 159 of its 160 slots after 5 s. The 16 that still waited had no room |

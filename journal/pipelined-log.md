@@ -26,8 +26,7 @@ Pipelining alone gains little, since an early request only waits at the follower
 
 We expected a burst to use all 16 slots at once and then stand still, and so tried spacing the commits. It gained nothing.
 
-**The fifth sync** is not traced. The log commits in one sync under load (`AppendPipelineTest`). The leader releases its outputs in order, so we suspect that a step
-which writes nothing, such as an announcement, waits for other requests' commits.
+**The fifth sync** was not the log's. We suspected announcements, and were wrong: it was [the report of a start](deferred-followers.md#the-fifth-sync).
 
 **These syncs were sleeps,** which overlap perfectly, as the requests of a network disk do. A disk that serves them in turn loses by the last change.
 
@@ -73,7 +72,3 @@ Syncs finish in order for the log, although a later one covers the earlier write
 The reverse remains: the later sync can take the error, and the earlier one succeed. The node then acknowledges one entry that it lacks, and stops at the error. That is the one stale disk which a site tolerates.
 
 Three slow syncs in a row end a leadership. One stall now delays every sync that overlaps it, so only a sync that began after the last counted one ended counts again.
-
-## Open
-
-A request still passes four syncs. The fourth, the stored answer, can leave the path only once a new leader derives the identical answer from the task's row.

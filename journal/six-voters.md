@@ -108,6 +108,16 @@ All 2,959 acknowledged submissions and their cancels were there. The site served
 | The leader's rack does | The same | No `unknown`, the slowest in 1,206 ms. Its 20 tasks ran again within 3.7 s, and no other stopped |
 | A power cut; two voters do not boot, and a third has an old log | The same, and the repair restarted 22 healthy tasks at other sites | It served 0.9 s after its nodes listened. No `continue` task at another site stopped |
 
+We repeated these on 8 cores with [deferred followers](deferred-followers.md), and added two faults. One run each, with no violation.
+
+| Fault | Result |
+|---|---|
+| The leader and another voter lose power | No `unknown`, the slowest answer in 164 ms. Their 32 tasks ran again within 3.6 s |
+| The leader's rack does | No `unknown`, the slowest in 189 ms. Its 64 tasks ran again within 3.5 s |
+| At a site of twenty in five racks, the leader's rack, and a minute later the next leader's | No `unknown`, the slowest in 1,212 ms. Each of 115 restarts came within 3.8 s, and all were of tasks in those racks |
+| A power cut; two voters do not boot, and a third has an old log | It served 0.2 s after its last node listened. No `continue` task at another site stopped |
+| The leader and two other voters get SIGTERM | They exited within 2.8 s. No `unknown`, the slowest answer in 181 ms, and their 46 tasks lost no work |
+
 ## Shutdowns that would end the quorum
 
 SIGTERM to three of six voters stopped a site of ten, since a voter was replaced only 5 s after its exit. Each replication message now says whether its sender shuts down.
@@ -121,6 +131,7 @@ A silent voter goes before one that shuts down, since each change needs four liv
 If the replacement takes over 1.2 s, the site stops its tasks in order, as it does without standbys.
 
 We first did the same for three voters. A site of four that was stopped one node after another then made its standby a voter, and did not start again without it.
+The rule also counted silent followers while nobody shut down, so a leader with a backlog added learners.
 
 ## A dead machine in a site of six
 
