@@ -4,6 +4,7 @@ import io.edgebid.core.model.Readiness;
 import io.edgebid.core.move.Task.Request;
 import io.edgebid.core.proto.MoveCause;
 import io.edgebid.core.proto.RefusalReason;
+import org.jspecify.annotations.Nullable;
 
 /** Something that has happened to a task. */
 public sealed interface Input {
@@ -65,12 +66,18 @@ public sealed interface Input {
      *
      * @param epochObsolete the host has restarted as a whole, and stopped the task by itself
      * @param preparedRevision the newest revision that it has restored, of those up to {@code acceptedRevision}
+     * @param failure of its preparation, which a host may still report after the confirm
      */
-    record Suspended(boolean epochObsolete, long acceptedRevision, long preparedRevision, boolean catchUpRequired)
+    record Suspended(
+            boolean epochObsolete,
+            long acceptedRevision,
+            long preparedRevision,
+            boolean catchUpRequired,
+            @Nullable PreparationFailure failure)
             implements Observation {}
 
     /** {@code machineLost} means that the failure says nothing about the version. {@code detail} is only shown. */
-    record PreparationFailed(boolean machineLost, String detail) implements Observation {}
+    record PreparationFailure(boolean machineLost, String detail) {}
 
     /**
      * It is confirmed, and runs whenever it can.

@@ -14,7 +14,6 @@ import io.edgebid.core.move.Facts.MachineState;
 import io.edgebid.core.move.Input.Active;
 import io.edgebid.core.move.Input.Completed;
 import io.edgebid.core.move.Input.Gone;
-import io.edgebid.core.move.Input.PreparationFailed;
 import io.edgebid.core.move.Input.Returned;
 import io.edgebid.core.move.Input.Service;
 import io.edgebid.core.move.Input.Suspended;
@@ -664,18 +663,18 @@ public final class TaskReconciler {
         Allocation winner = open.winner();
         switch (status.observation()) {
             case Gone _, Returned _, Completed _ -> dropWinner(DropCause.CAPACITY_LOST);
-            case PreparationFailed(boolean machineLost, String detail)
-            when open.stage() != Stage.QUICK_STOP -> {
+            case Suspended failed
+            when failed.failure() != null && open.stage() != Stage.QUICK_STOP -> {
                 retries = retries.withFailure(getTask(), winner, nowNanos);
                 // The winner did commit the capacity, so the request is placed.
                 answerRequest(winner, Start.PREPARING);
                 if (pendingMove != null
-                        && !machineLost
+                        && !failed.failure().machineLost()
                         && getTask().isUpdating()
                         && winner.spec().equals(pendingMove.goal().spec())) {
                     pendingMove = new PendingMove(pendingMove.goal(), false, true);
                 }
-                dropWinner(DropCause.PREPARATION_FAILED, detail);
+                dropWinner(DropCause.PREPARATION_FAILED, failed.failure().detail());
             }
             case Suspended prepared -> {
                 handover = new Handover(winner.withPhase(Phase.COMMITTED), open.stage());
@@ -695,7 +694,7 @@ public final class TaskReconciler {
                     precopy = precopy.handleRestore(prepared.catchUpRequired(), rttNanos, facts::getFreshId, nowNanos);
                 }
             }
-            case Active _, PreparationFailed _ -> {}
+            case Active _ -> {}
         }
     }
 
@@ -723,7 +722,7 @@ public final class TaskReconciler {
                 // The host was rolled back to an earlier epoch. It takes the current one as suspended, and reports
                 // that.
                 commands.add(new Command.Suspend(source.id(), epoch, false, false));
-            case Suspended _, PreparationFailed _ -> {
+            case Suspended _ -> {
                 if (source.phase() == Phase.AWARDED) {
                     current = source.withPhase(Phase.COMMITTED);
                 }

@@ -16,7 +16,7 @@ import io.edgebid.core.move.Input.Active;
 import io.edgebid.core.move.Input.Completed;
 import io.edgebid.core.move.Input.Gone;
 import io.edgebid.core.move.Input.Observation;
-import io.edgebid.core.move.Input.PreparationFailed;
+import io.edgebid.core.move.Input.PreparationFailure;
 import io.edgebid.core.move.Input.Returned;
 import io.edgebid.core.move.Input.Service;
 import io.edgebid.core.move.Input.Suspended;
@@ -49,13 +49,14 @@ record HostCodec(LeaderContext context, PeerTable peers, WorkerLeases workers, S
             case PLACEMENT_PHASE_RETURNED -> new Returned();
             case PLACEMENT_PHASE_COMPLETED -> new Completed(runningTimeMs);
             case PLACEMENT_PHASE_SUSPENDED ->
-                failure.isEmpty()
-                        ? new Suspended(
-                                status.getEpochObsolete(),
-                                preparation.getAcceptedRevision(),
-                                preparation.getPreparedRevision(),
-                                preparation.getCatchUpRequired())
-                        : new PreparationFailed(failure.equals(Cutovers.MACHINE_LOST_FAILURE), failure);
+                new Suspended(
+                        status.getEpochObsolete(),
+                        preparation.getAcceptedRevision(),
+                        preparation.getPreparedRevision(),
+                        preparation.getCatchUpRequired(),
+                        failure.isEmpty()
+                                ? null
+                                : new PreparationFailure(failure.equals(Cutovers.MACHINE_LOST_FAILURE), failure));
             case PLACEMENT_PHASE_CONFIRMED, PLACEMENT_PHASE_STARTED, PLACEMENT_PHASE_READY, UNRECOGNIZED ->
                 new Active(
                         decodeService(status),

@@ -218,10 +218,15 @@ class TaskReconcilerTest {
                 new Input.Gone(),
                 new Input.Returned(),
                 new Input.Completed(0),
-                new Input.Suspended(false, 0, 0, false),
-                new Input.Suspended(true, revision, revision, true),
-                new Input.Suspended(false, revision, revision, false),
-                new Input.PreparationFailed(false, DropCause.PREPARATION_FAILED.getDetail()),
+                new Input.Suspended(false, 0, 0, false, null),
+                new Input.Suspended(true, revision, revision, true, null),
+                new Input.Suspended(false, revision, revision, false, null),
+                new Input.Suspended(
+                        false,
+                        0,
+                        0,
+                        false,
+                        new Input.PreparationFailure(false, DropCause.PREPARATION_FAILED.getDetail())),
                 new Input.Active(Service.POSSIBLE, 0, requestId, false),
                 new Input.Active(Service.DOWN, 0, 0, true));
         for (Allocation.Id id : listIds(task)) {
@@ -304,12 +309,13 @@ class TaskReconcilerTest {
                         && switch (observation) {
                             case Input.Gone _, Input.Returned _, Input.Completed _ -> true;
                             case Input.Suspended _ -> epoch == before.epoch();
-                            case Input.PreparationFailed _, Input.Active _ -> false;
+                            case Input.Active _ -> false;
                         };
             default -> false;
         };
         boolean kept = after.current() != null && after.current().id().equals(owner) && after.epoch() == before.epoch();
         check(owner == null || stopped || kept, "the owner changes only once it has stopped", step);
+        check(!stopped || !kept || after.hasEnded(), "an owner that has stopped loses its epoch", step);
         check(
                 kept || after.current() == null || (after.epoch() > before.epoch() && !after.hasEnded()),
                 "each start has a new epoch",

@@ -135,6 +135,28 @@ class CutoverFaultTest extends AbstractCutoverTest {
         assertExecutionSites(TASK, ORIGIN, getOtherSite(winner));
     }
 
+    /** The task never starts at its host, which therefore reports its stop together with the failed preparation. */
+    @Test
+    void recallTakesATaskWhoseMachineDiedJustBeforeItsConfirm() {
+        startReadyTask(createCamera(), HOST);
+        FrameCapture confirm = city.interceptFrames(hasMessage(SiteMessage::hasConfirm));
+        assertThat(city.offloadTask(ORIGIN, TASK).getSite()).isEqualTo(HOST);
+        confirm.awaitFrame();
+        FrameCapture failure = city.recordFrames(hasMessage(
+                message -> !message.getStatus().getPreparation().getFailure().isEmpty()));
+        city.getNode(HOST, WORKER).cutPower();
+        failure.awaitFrame();
+        FrameCapture confirmed = city.recordFrames(
+                hasMessage(message -> message.getStatus().getPhase() == PlacementPhase.PLACEMENT_PHASE_CONFIRMED));
+        confirm.stopCapture();
+        confirmed.awaitFrame();
+        city.advanceMillis(50);
+
+        assertPlaced(city.recallTask(ORIGIN, TASK), ORIGIN);
+
+        assertExecutionSites(TASK, ORIGIN, ORIGIN);
+    }
+
     @Test
     void winnerWhoseMachineDiesIsReplaced() {
         startReadyTask(createCamera(), HOST, SPARE);
