@@ -133,13 +133,28 @@ class OutageTest {
                 "the task has a result from another site",
                 () -> listResults("camera").getLast().fencingToken() > originToken);
 
-        assertThat(commands.runSiteCommand(0, ORIGIN, "cancel camera")).contains("cancel");
+        // A further takeover is legal on a busy host, and costs a request its answer.
+        String[] cancel = {
+            "cancel",
+            "camera",
+            "--site",
+            ORIGIN,
+            "--dir",
+            directory.resolve("city").toString()
+        };
+        waitUntil(
+                "the command line has cancelled it",
+                () -> Main.createCommandLine(cancel).execute(cancel) == 0);
         SiteClient client = origin.withFailoverWitnesses(
                 ORIGIN,
                 witnesses.stream()
                         .map(site -> new SiteClient(transport, manifest.getSiteAccess(site)))
                         .toList());
-        waitUntil("the task is cancelled", () -> client.getTask("camera").join().state() == TaskState.CANCELLED);
+        waitUntil(
+                "the task is cancelled",
+                () -> client.getTask("camera")
+                        .handle((status, error) -> error == null && status.state() == TaskState.CANCELLED)
+                        .join());
         assertThat(consumer.viewResults())
                 .allMatch(result -> result.accepted() && result.origin().equals(ORIGIN));
     }

@@ -50,9 +50,10 @@ final class ChangeTracker {
         inherited
                 .outcomes()
                 .forEach(outcome -> outcomeNanosByKey.put(outcome.getIdempotencyKey(), table.getNowNanos()));
-        table.getLedger()
-                .getTasks()
-                .viewAll()
+        // Not the ledger's rows, which may have pending moves that the witnesses lack.
+        inherited.tasks().stream()
+                .filter(task ->
+                        table.getLedger().getTasks().containsLive(task.getSpec().getId()))
                 .forEach(task -> sentTasksById.put(task.getSpec().getId(), task));
         header = inherited.header().toBuilder()
                 .setActingSite(actingSite)
@@ -179,8 +180,10 @@ final class ChangeTracker {
                 task.getVersion(),
                 task.getRevertSpec(),
                 task.getVersionCompleted(),
-                task.getPendingMove().getSpec(),
-                task.getPendingMove().getCause(),
+                task.getPendingMove().toBuilder()
+                        .clearPreparing()
+                        .clearPreparationFailed()
+                        .build(),
                 task.hasPendingMove(),
                 TaskTable.hasEnded(task),
                 TaskTable.hasEnded(task) && task.hasPlacement());

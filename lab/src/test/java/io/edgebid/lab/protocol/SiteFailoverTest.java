@@ -20,6 +20,7 @@ import io.edgebid.core.proto.EventGap;
 import io.edgebid.core.proto.EventKind;
 import io.edgebid.core.proto.EventQuery;
 import io.edgebid.core.proto.ListTasks;
+import io.edgebid.core.proto.Outcome;
 import io.edgebid.core.proto.RequestError;
 import io.edgebid.core.proto.SiteMessage;
 import io.edgebid.core.proto.SubmitTask;
@@ -278,6 +279,31 @@ class SiteFailoverTest {
 
         assertThat(city.listExecutions("camera")).hasSize(3);
         assertThat(city.listRunningSites("camera")).containsExactly("home");
+    }
+
+    @Test
+    void keepsAnUpdateThatATakeoverHasAnsweredThroughTheNextTakeover() {
+        city.submitTask("home", createFailoverTask("camera"));
+        city.partitionSites("d");
+        FrameCapture confirms = city.interceptFrames(hasMessage(SiteMessage::hasConfirm));
+        CompletableFuture<ClientReply> update = city.startRequest(
+                "home",
+                ClientRequest.newBuilder()
+                        .setPutTask(SubmitTask.newBuilder()
+                                .setSpec(createFailoverTask("camera").setMemoryMib(2048))
+                                .setHost("b")));
+        confirms.awaitFrame();
+        confirms.stopCapture();
+        city.getLeader("home").kill();
+        assertThat(city.awaitAnswer(update).getOutcome()).isEqualTo(Outcome.OUTCOME_PLACED);
+
+        cutPower("home");
+        city.advanceMillis(20_000);
+
+        TaskView status = askWitness("a", ClientRequest.newBuilder().setGetTaskId("camera"))
+                .getTask();
+        assertThat(status.getSpec().getMemoryMib()).isEqualTo(2048);
+        assertThat(status.getReady()).isTrue();
     }
 
     @Test

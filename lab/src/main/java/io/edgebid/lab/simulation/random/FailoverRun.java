@@ -20,7 +20,9 @@ import io.edgebid.lab.simulation.SimulationSettings;
 import io.edgebid.lab.simulation.StateRecorder;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.EnumSet;
 import java.util.List;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
@@ -33,6 +35,10 @@ final class FailoverRun {
 
     /** Covers a restore's reconciliation, a handback, and the backoff of a move that has failed twice. */
     private static final long SETTLING_NANOS = Timing.fromMillis(35_000);
+
+    /** These read a site's ledger by its log indexes, which a site whose disks were rolled back uses twice. */
+    private static final Set<Rule> LEDGER_RULES = EnumSet.of(
+            Rule.OVERCOMMIT, Rule.INVALID_LEDGER_CHANGE, Rule.EXECUTION_WITHOUT_COMMITMENT, Rule.LEDGER_DIVERGENCE);
 
     private FailoverRun() {}
 
@@ -68,11 +74,8 @@ final class FailoverRun {
         }
         RunRecord record = city.createRecord(List.of());
         Checker.findViolations(record).stream()
-                // A site whose disks were rolled back reuses the log indexes by which the other rules read its ledger.
-                .filter(violation -> faults.hasRolledBack()
-                        ? violation.rule() == Rule.OVERLAPPING_EXECUTIONS
-                                || violation.rule() == Rule.FENCING_TOKEN_ORDER
-                        : violation.rule().isSafety())
+                .filter(violation -> violation.rule().isSafety()
+                        && !(faults.hasRolledBack() && LEDGER_RULES.contains(violation.rule())))
                 .forEach(violation -> failures.add(violation.toString()));
         return new RandomRun(seed, failures, List.of(), record);
     }

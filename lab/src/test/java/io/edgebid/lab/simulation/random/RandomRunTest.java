@@ -35,6 +35,18 @@ class RandomRunTest {
         assertThat(runCounts.values()).filteredOn(count -> count > 0).hasSizeGreaterThan(runCounts.size() * 3 / 4);
     }
 
+    @Test
+    @Tag("slow")
+    void firstFailoverSeedsPass() {
+        List<String> failures = new ArrayList<>();
+
+        new SeedRange(FailoverRun.FIRST_SEED, FailoverRun.FIRST_SEED + 29)
+                .simulateAll(
+                        run -> run.failures().forEach(failure -> failures.add("seed " + run.seed() + ": " + failure)));
+
+        assertThat(failures).isEmpty();
+    }
+
     /** Each of these runs failed a check although it kept the promises. */
     @ParameterizedTest
     @ValueSource(
