@@ -44,7 +44,10 @@ public record AotCache(
                         profile == JvmProfile.COMPACT
                                 ? HostMemory.listHeapOptions(processCount)
                                 : HostMemory.listProductionHeapOptions(processCount))
-                .withOptions(userOptions);
+                // The user's sizes override those. Other options, such as an agent, must not be repeated.
+                .withOptions(userOptions.stream()
+                        .filter(option -> option.matches("-Xm.*|-XX:\\w+RAMPercentage=.*"))
+                        .toList());
     }
 
     @Override

@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletionException;
 import java.util.function.Consumer;
+import java.util.stream.Gatherers;
 
 /**
  * One run of a scenario on real nodes, recorded in {@code output}.
@@ -31,6 +32,9 @@ public record Benchmark(
         OutputDirectory output,
         Consumer<String> progress,
         boolean connectsAhead) {
+    /** One at a time, 80 hosts take 13 s. All at once, their replies would queue and widen the clocks' bounds. */
+    private static final int CONCURRENT_CLOCK_COUNT = 8;
+
     public Benchmark(Scenario scenario, ReplayTiming timing, OutputDirectory output, Consumer<String> progress) {
         this(scenario, timing, output, progress, /* connectsAhead= */ true);
     }
@@ -119,8 +123,9 @@ public record Benchmark(
     private DriverRun replayOnHosts(ClusterManifest manifest, RemoteCluster cluster, FaultControl faultControl)
             throws InterruptedException {
         ReadinessMonitor.waitUntilReached(ReadinessMonitor.Stage.CONNECTED, manifest, Map.of(), () -> {}, progress);
-        List<HostClock> clocks =
-                cluster.listHosts().stream().map(cluster::measureClock).toList();
+        List<HostClock> clocks = cluster.listHosts().stream()
+                .gather(Gatherers.mapConcurrent(CONCURRENT_CLOCK_COUNT, cluster::measureClock))
+                .toList();
         DriverRun run = LoadDriver.replayScenario(
                         scenario,
                         timing,
@@ -130,7 +135,8 @@ public record Benchmark(
                         connectsAhead,
                         result -> result.withHosts(clocks).write(output.path()))
                 .withHosts(clocks.stream()
-                        .map(clock -> includeDrift(clock, cluster))
+                        .gather(Gatherers.mapConcurrent(
+                                CONCURRENT_CLOCK_COUNT, (HostClock clock) -> includeDrift(clock, cluster)))
                         .toList());
         run.writeSummary(output.path());
         return run;

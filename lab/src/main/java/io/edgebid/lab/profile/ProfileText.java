@@ -194,11 +194,12 @@ public final class ProfileText {
 
     private static String formatHosts(UsageTable table) {
         return format(
-                "Hosts: %d, the median one %.0f%% busy, the busiest %.0f%%; at most %.0f%% stolen.",
+                "Hosts: %d, the median one %.0f%% busy, the busiest %.0f%%; at most %.0f%% stolen. Sites that several nodes led: %s.",
                 table.hostBusy().count(),
                 100 * table.hostBusy().p50(),
                 100 * table.hostBusy().max(),
-                100 * table.hostStolen().max());
+                100 * table.hostStolen().max(),
+                CountFormatter.formatCounts(table.leaderCountBySite()));
     }
 
     private Stream<String> formatTail() {

@@ -10,6 +10,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 
@@ -17,9 +18,15 @@ import java.util.stream.Stream;
  * What the nodes did, by role, until 90% of the participants had finished {@code phase}.
  *
  * @param hostBusy the share of each host's cores
+ * @param leaderCountBySite how many nodes led each site at which several did
  */
 record UsageTable(
-        Phase phase, double durationMs, List<TimeShares> groups, Percentiles hostBusy, Percentiles hostStolen) {
+        Phase phase,
+        double durationMs,
+        List<TimeShares> groups,
+        Percentiles hostBusy,
+        Percentiles hostStolen,
+        Map<String, Long> leaderCountBySite) {
     static UsageTable measure(CityUsage city, List<PlacementRequest> requests, PhaseTimes times, long startUs) {
         Interval interval = times.getIntervalToNinetyPercent(startUs);
         List<NodeUsage> nodes = city.listNodes(interval);
@@ -48,12 +55,17 @@ record UsageTable(
                                 "Other machines", nodes, isVoter.or(isLeader).negate()))
                 .filter(group -> group.nodeCount() > 0)
                 .toList();
+        Map<String, Long> leaderCountBySite = new TreeMap<>(Reporter.countValues(nodes.stream()
+                .filter(node -> node.usage().get(Counter.LEADER_US) > 0)
+                .map(node -> node.node().site())));
+        leaderCountBySite.values().removeIf(leaderCount -> leaderCount == 1);
         return new UsageTable(
                 times.phase(),
                 times.ninetyPercentMs(),
                 groups,
                 city.measureHostShares(Counter.HOST_BUSY_TICKS, interval),
-                city.measureHostShares(Counter.HOST_STOLEN_TICKS, interval));
+                city.measureHostShares(Counter.HOST_STOLEN_TICKS, interval),
+                leaderCountBySite);
     }
 
     private static TimeShares measureGroup(String group, List<NodeUsage> nodes, Predicate<NodeUsage> isMember) {

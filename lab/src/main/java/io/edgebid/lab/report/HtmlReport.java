@@ -40,7 +40,8 @@ import org.jspecify.annotations.Nullable;
 /** Derives the data of {@code report.html} from a run record. */
 public final class HtmlReport {
     private static final int MAX_BUCKET_COUNT = 120;
-    private static final int MAX_LISTED_VIOLATIONS = 100;
+    /** So that thousands of late answers hide no lost task. */
+    private static final int MAX_LISTED_VIOLATIONS_PER_RULE = 10;
 
     /** Times in milliseconds are relative to {@code startUs}. {@code unansweredCounts} has one for each bucket. */
     record Run(
@@ -121,7 +122,12 @@ public final class HtmlReport {
                         .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue, Long::sum, TreeMap::new)),
                 report.formatSummary(),
                 report.violations().size(),
-                report.violations().stream().limit(MAX_LISTED_VIOLATIONS).toList(),
+                report.violations().stream()
+                        .collect(Collectors.groupingBy(Violation::rule, TreeMap::new, Collectors.toList()))
+                        .values()
+                        .stream()
+                        .flatMap(ofRule -> ofRule.stream().limit(MAX_LISTED_VIOLATIONS_PER_RULE))
+                        .toList(),
                 listSiteLoads(record),
                 report.sites(),
                 countFlows(index),

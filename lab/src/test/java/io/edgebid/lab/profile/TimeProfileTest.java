@@ -101,6 +101,18 @@ class TimeProfileTest {
                 .containsExactly(new double[] {0.4, 0.1, 0.2, 0.3}, within(1e-6));
     }
 
+    @Test
+    void namesTheSitesThatSeveralNodesLed() {
+        addOffload("a", 0, 1000, 1100);
+        RunUsage.writeSetup(directory, RunSetup.NONE);
+        writeSamples(ORIGIN + ".0", Map.of("leader_us", 100_000L));
+        writeLeaderSamples(ORIGIN, Map.of());
+        writeLeaderSamples(HOST, Map.of());
+
+        assertThat(measureProfile().usageTables().getFirst().leaderCountBySite())
+                .isEqualTo(Map.of(ORIGIN, 2L));
+    }
+
     @ParameterizedTest
     @CsvSource({
         "origin, loop_running_ns, origin busy computing",

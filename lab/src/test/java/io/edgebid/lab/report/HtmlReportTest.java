@@ -8,6 +8,7 @@ import static io.edgebid.lab.record.RecordBuilder.createRefused;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.edgebid.dashboard.view.Activity.Statistics;
+import io.edgebid.lab.check.Rule;
 import io.edgebid.lab.check.RunIndex;
 import io.edgebid.lab.record.RecordBuilder;
 import io.edgebid.lab.recorder.ExecutionLine.Reason;
@@ -37,6 +38,22 @@ class HtmlReportTest {
                 .hasSize(6)
                 .startsWith(new Statistics(1, 0, 35, 35, 35))
                 .endsWith(new Statistics(0, 1, 100, 100, 100));
+    }
+
+    @Test
+    void listsTheFirstViolationsOfEachRule() {
+        for (int index = 0; index < 150; index++) {
+            record.addSubmit(1000 + index, "late-" + index, createRefused(4000));
+        }
+        record.addSubmit(5000, "lost", createPlaced(5010, ORIGIN, true));
+
+        HtmlReport.Run run = describeRun();
+
+        assertThat(run.violationCount()).isGreaterThan(150);
+        assertThat(run.violations())
+                .filteredOn(violation -> violation.rule() == Rule.ANSWER_DEADLINE)
+                .hasSize(10);
+        assertThat(run.violations()).anyMatch(violation -> violation.rule() == Rule.TASK_LOST);
     }
 
     @Test
