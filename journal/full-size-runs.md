@@ -97,7 +97,7 @@ Voters get the production profile, and the data is on tmpfs, so that 36 machines
 **It ran, and collapsed**: 66% placed, and 7,765 tasks stopped by their leases. [The table](where-the-time-goes.md#metro-at-full-size) has the figures. The voters had the compact profile after all.
 In two trials of the production one on 37 processes and 8 cores, C2 took 2 to 4 cores throughout, and one preload task got `unknown` ten times, as at full size. We could not repeat or trace that.
 
-| Seconds since the commands, with copied AOT caches | |
+| Seconds since the commands, without an AOT cache | |
 |---|---|
 | Every node live; ready | 94; 115 (about 360 on half the cores, with the old backoff) |
 | Preloaded, with `--preload-s 30` and no retry | 176 |
@@ -115,3 +115,18 @@ No site stayed behind the others. The run cost 78 core-hours.
 
 Do those changes end the collapse, and what does a request cost an origin's leader with G1 and C2? No smaller city has a failover with 119 peers, or a leader with that many winners.
 On the same 80 hosts, a voter's event loop, API, log and collector threads get niceness -10 and its C2 threads 5, since on a machine of its own they would not wait behind 35 other machines.
+
+**It was no better**: 47% placed, and 14,020 tasks stopped by their leases. [The table](where-the-time-goes.md#the-second-run-with-c2) has the figures. It cost 103 core-hours.
+
+- **The handshakes were gone from the profiles, and the gap's p99 fell from 10.5 to 4.0 s.** Other changes were in this build too, so neither gain is measured by itself.
+- **C2 compiled during the burst**, on up to two cores of a host. The busiest origin's leader needed 70% of a core for 156 requests a second. With C1 it had answered 966 a second, at a median of 301 ms.
+  The cache's training run has no state, three sites and three voters, and the warm-up's four rounds did not trigger most of the compilations that it had recorded.
+- **The client's new throttle refused 14,097 requests without sending them.** One late ping of any of a site's nodes armed it, and at waits of over 300 ms its limit shrank itself.
+- **Nine sites still had 6 to 12 terms in about 10 s**, and one of them was only a winner. Each successor was cold, was saturated at once, and was replaced within about a second.
+- The niceness changed nothing that we could see: origins' leaders waited for a core for 34% of the time. We did not check that the hosts had applied it.
+- The start took 259 s. Of those, 65 went into building the cache on each host: a copy through plain `tar` drops the milliseconds of the jars' times, so the copied caches were not found, in either run.
+
+## Question for several hosts: `metro` on hosts that are not saturated
+
+In both runs the median host was 66 to 72% busy, and nearly all of the slowest answers had an origin's leader that waited for a core. What does the product itself achieve, when leaders do not wait?
+144 hosts of 8 cores nearly halve each host's load. Voters get G1 with C1, which is an installed node without its cache.

@@ -259,6 +259,34 @@ No task ran twice, no capacity was overcommitted, and no state was wrong.
 
 The median host was 66% busy, and 36% before the burst. **The last were five origins whose leaders were saturated, and then replaced again and again.** They had all but 11 of the `unknown` answers.
 
+### The second run: with C2
+
+16035bf2 with the changes that the first run led to, and the production profile. It placed 46.9%. The client never sent 14,097 requests, and 1,132 ended as `unknown`.
+The other violations were 184 late releases, 71 late starts, 16 tasks that were not running 10 s after the burst, and 8 overdue holds.
+
+| ms | Measured | Limit |
+|---|---|---|
+| Wait p50; p99 | 501; 1,982 | 90 |
+| Service gap p50; p99 | 99; 3,983 | 28 |
+| All sources released | 22,206 | 9,976 |
+
+| Phase, ms | Since its request: p50 | p99 | Participants | Since the first request: half finished | 90% | Last |
+|---|---|---|---|---|---|---|
+| Winner's hold | 65 | 555 | 113 winners | 9,204 | 9,869 | 10,779 |
+| Winner's commit | 196 | 1,034 | 113 winners | 9,366 | 10,049 | 11,109 |
+| Answered | 501 | 1,982 | 20 origins | 10,370 | 11,609 | 11,831 |
+| Source stopped | 406 | 9,148 | 472 machines | 10,610 | 15,802 | 21,630 |
+| Ready | 457 | 12,647 | 669 machines | 10,778 | 17,741 | 26,717 |
+
+| Until 11,609 ms, % of the time | Event loop: computing | Sending | Waiting for a core | GC pause | Idle | Disk busy | Mean sync, ms |
+|---|---|---|---|---|---|---|---|
+| 19 origins' leaders | 32 | 6.5 | 34 | 1.7 | 26 | 9.3 | 0.9 |
+| 98 winners' leaders | 16 | 3.1 | 14 | 0.3 | 67 | 8.3 | 2.1 |
+| 601 followers | 5.2 | 1.0 | 5.9 | 0.5 | 87 | 6.6 | 1.7 |
+| 2,173 other machines | 0.6 | 1.0 | 5.9 | 0.5 | 92 | 1.3 | 2.3 |
+
+The median host was 72% busy. Of the 300 slowest answers, 294 had an origin's leader that waited for a core, beside its own compiler threads.
+
 ## How `bench` measures
 
 | Option | Outcome |
