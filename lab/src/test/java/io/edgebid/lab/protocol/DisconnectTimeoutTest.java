@@ -10,6 +10,7 @@ import io.edgebid.core.model.SitePolicy;
 import io.edgebid.core.proto.ClientRequest;
 import io.edgebid.core.proto.SubmitTask;
 import io.edgebid.core.proto.TaskSpec;
+import io.edgebid.lab.recorder.ExecutionLine.Reason;
 import io.edgebid.lab.scenario.City.CitySite;
 import io.edgebid.lab.scenario.City.MachineGroup;
 import io.edgebid.lab.simulation.CityFixture;
@@ -219,6 +220,8 @@ class DisconnectTimeoutTest extends AbstractRepairTest {
         city.advanceMillis(40_000);
 
         assertExecutionsInTurn(HOST, ORIGIN);
+        assertThat(city.listExecutions(TASK).getFirst().stopReason())
+                .isEqualTo(hostCutOff ? Reason.LEASE_EXPIRED : Reason.SUSPENDED);
     }
 
     @ParameterizedTest

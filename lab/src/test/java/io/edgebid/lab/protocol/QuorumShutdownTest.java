@@ -203,6 +203,10 @@ class QuorumShutdownTest extends AbstractCheckpointTest {
     @Test
     void siteWithoutTasksKeepsItsQuorumWhenThreeVotersShutDown() {
         startCity(CityFixture.builder().addSite(ORIGIN, 8, 4));
+        // The replacement then outlasts a voter's usual delay before its exit.
+        city.listNodes(ORIGIN).stream()
+                .filter(node -> !node.getStatus().voter())
+                .forEach(node -> city.delaySyncs(node, 150));
 
         listVoters(ORIGIN).subList(3, 6).forEach(SimulatedNode::shutDown);
         city.advanceMillis(8000);
