@@ -26,9 +26,6 @@ public final class PeerTable {
     private final LeaderContext context;
     private final Map<String, Peer> peersById = new LinkedHashMap<>();
     private final List<Peer> candidates = new ArrayList<>();
-    /** Sorted in place, which takes one pass while the order hardly changes. */
-    private final List<Peer> nearestCandidates = new ArrayList<>();
-
     private long queueingDelayNanos;
     private long stateStoreScanNanos = Timing.NEVER;
     private boolean stateStoreLacking;
@@ -48,7 +45,6 @@ public final class PeerTable {
                 peer.getRtt().importWindowMicros(summary.getRttSamplesMicrosList());
                 if (summary.getCandidate()) {
                     candidates.add(peer);
-                    nearestCandidates.add(peer);
                 }
             }
         }
@@ -73,8 +69,9 @@ public final class PeerTable {
     }
 
     public List<Peer> listNearestCandidates(int count) {
-        nearestCandidates.sort(Comparator.comparingLong(peer -> peer.getRtt().getUpperBoundNanos()));
-        return new ArrayList<>(nearestCandidates.subList(0, Math.min(count, nearestCandidates.size())));
+        List<Peer> sorted = new ArrayList<>(candidates);
+        sorted.sort(Comparator.comparingLong(peer -> peer.getRtt().getUpperBoundNanos()));
+        return sorted.subList(0, Math.min(count, sorted.size()));
     }
 
     /**
@@ -148,13 +145,10 @@ public final class PeerTable {
         candidates.addAll(newCandidates);
         // Otherwise all sites would probe the same few at a time.
         Collections.shuffle(candidates, context.getRandom());
-        nearestCandidates.clear();
-        nearestCandidates.addAll(candidates);
     }
 
     void replaceCandidate(Peer previous, Peer replacement) {
         Collections.replaceAll(candidates, previous, replacement);
-        Collections.replaceAll(nearestCandidates, previous, replacement);
     }
 
     long getOwnRadiusNanos() {
