@@ -53,5 +53,27 @@ Up to 3,480 of the 8,000 also needed a second round, against up to 2,896 before.
 0.5.0 refused over 35,000 as `overloaded`, and this build none. We take the deleted throttle for the cause, but did not isolate it. Its deletion also removed the rule that kept the client from
 repeating calls at other nodes of a saturated site. We should have run this case before deleting it.
 
-The next step is a limit in the client that needs real evidence, and not late timers: no limit until calls time out, and then a window of open calls that grows with the answers. First restore the rule about repeats, and measure it by itself.
-Both must leave `stadium-x10` and a failover without a refusal.
+## A limit in the client, on evidence of a stall
+
+A node cannot protect itself here, since [a refusal costs a fifth of a placement](client-throttle.md#causes). So the client limits its open calls again, without the header, and only on direct evidence.
+
+The same scenario, with the nodes on 2 cores and the driver on 2 others of a busy host. Each row is one run unless it lists several, and the same build varied by a third.
+
+| Build | Placed | `unknown` |
+|---|---|---|
+| 0.5.0 | 2,731 | 700 |
+| No limit | 13 | 39,987 |
+| After a late ping, as many open calls as were answered in 300 ms, once one is 300 ms old. No repeats at other nodes meanwhile | 1,131; 1,719 | 1,939; 1,992 |
+| With 150 ms for both | 2,144 | 1,238 |
+| With 300 ms, once a call is 200 ms old | 2,233; 1,934 | 927; 1,225 |
+| **Only if the site has also answered nothing for 200 ms, and with 600 ms** | 2,095 | 1,609 |
+
+- **The fifth row was wrong at full size.** In `metro` it refused 14,097 of 30,000 calls. One late ping of any of 39 nodes armed it, and at a site whose wait exceeded 300 ms
+  without any queue, the limit shrank itself to 24. We had known that spiral from the first throttle, and took a late ping for sufficient protection. `RequestThrottleTest` now has both cases.
+- We restored the rule about repeats together with the limit, so its own gain is unknown.
+- **What remains is the onset.** The first 200 ms are sent whole, which is 2 s of work, and the compilers then take half of both cores for 5 s: 6.1 processor-seconds in all, against 4.3 in 0.5.0.
+  Of the 800 methods that a node compiled, about a third served the laboratory's sampler, which 0.5.0 lacks. Nearly nothing is placed from 0.5 to 4 s.
+- Leaders also handed over 9 to 17 times, which 0.5.0 never does. See [slow machines](slow-machines.md#stalls-that-follow-the-leadership).
+
+**The `run_after_completion` did not recur, so it is not traced.** Nine further runs had none. In two of them, the preloaded tasks were made to complete during the overload: one had 1,842 completions and 707 stops by an expired lease.
+Starvation beyond a lease is the documented case of a completion that no node can report in time, and the checker excuses that only under a recorded fault. That is a guess. Keep the record of the next such run.

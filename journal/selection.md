@@ -111,3 +111,33 @@ repeat its measurements. The design was safe in an exhaustive model and answered
 tripled, and 20 to 40% of the spare slots were held at all times. Answering at the origin's decision, in 51 ms, also starts nothing sooner. An earlier
 answer for a task that starts no earlier is no gain, so a placement still takes two round trips, and `placed` still means started.
 [Announcing ahead of demand](negotiation-policy.md#announcing-ahead-of-demand) failed in a similar way.
+
+## The cost of a selection
+
+An origin scored all of its candidates for each task, unless tasks were already waiting. We profiled the busiest origin of `stadium-x10` alone in its city: 6,718 submissions and 119 candidates, simulated, with C1.
+
+| Change | Selection, % of all leaders' samples |
+|---|---|
+| Before: about 250 µs a request | 5.6 |
+| Tasks with the same limit and model reuse a ranking for 40 ms, and the candidates stay sorted | 4.6 |
+| **Tasks with the same limit do, whatever their model** | 3.0 |
+
+One run each. With the model in the key, 20 kinds of task left little to reuse. A drawn site must still suit the task, and have three quarters of the room that it was ranked with, or the origin scores again.
+The simulated p99 of `stadium` stayed 94 ms, and that of `herding` went from 119 to 118.
+
+The same profile showed that each check of a machine scanned all of its site's nodes for a shutdown: 2.2% with three processes a site, and quadratic with a process for each machine. It is now a set.
+
+A site takes at most 4,096 tasks of one origin, which selection ignored. It now avoids such a site. In a shed of 8,000 tasks to two sites, no task needed a second round in 15 of 24 runs, and over 360 in one. [Up to 3,480](one-limiter.md#one-origin-at-once) had before, with three sites.
+
+## What the protocol itself adds to a wait
+
+| Simulated, without processor time | Wait p50; p99, ms | Beyond two round trips to the winner, p99 |
+|---|---|---|
+| The busiest origin of `stadium-x10` alone | 78; 93 | 4 |
+| `metro-small` | 70; 126 | 72 |
+| With states that may queue for 3 ms at the uplink, and not 10 | 69; 107 | |
+| With unlimited bandwidth | 67; 95 | |
+
+- No timer or batching delay is left on the path. `metro-small`'s tail is the [queue that states build](state-congestion.md) at the origin's uplink, which an announcement and a confirm each pass, and the second announcements that it causes.
+  The shorter queue also lowered the gap's p99 from 55 to 46 ms, but raised that of the sources' release from 2.1 to 3.2 s. It is not adopted, since the links' utilization was not measured with it.
+- The 10 ms by which winners exceed the needed radius are the price of [not knowing a burst's size](#roofline). We did not change that rule: its best fixed radius gains 6 ms, and the trials above lost with a smaller prior.

@@ -27,7 +27,37 @@ In the [runs of one origin](one-limiter.md#one-origin-at-once), with all other c
 
 The last two rows are the [pipelined log's](pipelined-log.md) gain. No leader changed in a burst. **The first two miss their target, and show less than the prototype promised.**
 The origin's busiest thread ran for 0.26 to 0.40 s in a burst, no less than with C1. It may have been the compiler, which recompiles what the training run did not reach: the first burst is slower than the second. We did not check.
-The next step is to count deoptimizations in a first burst, and to compare C1 and C2 on one build. The concurrent collectors were not measured.
+
+## The first burst was compiled during the burst
+
+One origin and two hosts, nine processes on 8 cores of an otherwise idle virtual machine (AMD EPYC), four such cities at a time. Simulated tasks without state, and three runs of each row, all with four warm-up rounds except the last.
+**No traps** is `PerMethodTrapLimit=0` and `PerBytecodeTrapLimit=0`; **young** is `G1NewSizePercent=35`.
+
+| Options | 1,500 at once: first burst, p99 in ms | Second | Of 8,000 at once: started |
+|---|---|---|---|
+| G1, C2 and the cache | 1,415; 1,277; 1,143 | 439; 363; 353 | 4,499; 6,406; 4,104 |
+| No traps | 1,809; 1,104; 1,218 | 464; 327; 350 | 6,373; 6,504; 6,544 |
+| Young | 996; 1,179; 1,310 | 324; 302; 415 | 7,032; 7,048; 6,128 |
+| No traps and young | 1,395; 1,240; 1,324 | 507; 392; 308 | 4,480; 6,184; 4,931 |
+| **No traps, young and a pre-touched heap** | 1,212; 1,343; 1,511 | 336; 234; 238 | 8,000; 7,320; 7,272 |
+| No traps, ZGC | 1,974; 1,977; 2,147 | 922; 944; 902 | 3,812; 2,680; 2,344 |
+| No traps, generational Shenandoah | 1,256; 1,620; 1,833 | 211; 435; 232 | 5,932; 6,856; 4,947 |
+| Young, only C1 | 465; 397; 423 | 449; 606; 575 | 4,096; 4,512; 3,584 |
+
+No leader changed in any run, so G1 stays. Shenandoah is as fast in a second burst, but not in the large one. With ZGC, C2 ran three times as long in the first burst; we did not trace why.
+
+**With C2, a first burst was three times as slow as with C1, and deoptimization was a wrong guess.** The leader's log had 29 deoptimizations, but 512 compilations, for 1.8 s of C2's time.
+The JVM compiles a trained method only at a notification from its counters: after 128 calls in the interpreter, and 32 more. Four rounds call most methods 4 to 12 times.
+
+| Warm-up, one run each with five processes | First burst p99, ms | Compilations in it |
+|---|---|---|
+| 4 rounds | 1,441 | 512 |
+| 48 rounds | 355 | 97 |
+| **8 rounds and a notification at every fourth call**, with the chosen row above, on busy cores | 425 | 137, and no deoptimization |
+
+FINAL
+**The training run is the next limit.** It has three sites, no state and no full origin, so `metro` runs much code without profiles. Before these changes, its origins needed three times as long for a request with C2 as with C1.
+That was not measured again. The next step is to train on a small city of `metro`'s shape.
 
 ## A restart
 

@@ -65,3 +65,18 @@ Both in the simulator, with three processes a site, one run each.
 
 A leader that was stopped for 90 ms of every 100 had handed over within 1.5 s in three of three runs, where 0.5.0 kept it. No leader changed in 18 bursts of up to 15,000 moves, with idle cores around it.
 **The rule has false positives where leaders share saturated cores.** Their followers have little to do, and so look healthy: [3 to 9 offers](one-limiter.md#what-it-cost) at 8 sites on 2 cores. Its cost to `herding` on one host was not measured.
+
+## Stalls that follow the leadership
+
+Under a [tenfold overload](one-limiter.md#a-limit-in-the-client-on-evidence-of-a-stall) of shared cores, a site handed over as often as every 2 s, since the limit of once in 30 s is each node's own.
+
+| Rule | Offers at 8 sites in 10 s |
+|---|---|
+| Before | 9, 12, 12 |
+| A follower's report counts only if it came two samples after the leader's first stall | 11, 15, 17, 11 |
+| A leader whose stalls began within eight samples of its leadership waits 30 s | OFFERS |
+
+The first rule was a wrong guess at the cause: those followers really had no stalls, since the backlog was the leader's. It stays, since an older report cannot speak for the time of the stalls.
+
+The opposite error remains. A leader that is both busy and starved is not found, as at three origins of the [full-size run](where-the-time-goes.md#with-six-voters-and-the-pipelined-log-at-full-size-and-without-state).
+The kernel's run-queue time would find it, but a handover in a burst costs a cold leader, which `metro` showed to be worse.
