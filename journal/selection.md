@@ -124,6 +124,7 @@ An origin scored all of its candidates for each task, unless tasks were already 
 
 One run each. With the model in the key, 20 kinds of task left little to reuse. A drawn site must still suit the task, and have three quarters of the room that it was ranked with, or the origin scores again.
 The simulated p99 of `stadium` stayed 94 ms, and that of `herding` went from 119 to 118.
+The candidates no longer stay sorted, which the last row includes: that changed the order of equally distant sites, and `ScaleTest` counted 4.95 messages a request, against 4.84. We did not find whether that was chance.
 
 The same profile showed that each check of a machine scanned all of its site's nodes for a shutdown: 2.2% with three processes a site, and quadratic with a process for each machine. It is now a set.
 

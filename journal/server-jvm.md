@@ -55,7 +55,6 @@ The JVM compiles a trained method only at a notification from its counters: afte
 | 48 rounds | 355 | 97 |
 | **8 rounds and a notification at every fourth call**, with the chosen row above, on busy cores | 425 | 137, and no deoptimization |
 
-FINAL
 **The training run is the next limit.** It has three sites, no state and no full origin, so `metro` runs much code without profiles. Before these changes, its origins needed three times as long for a request with C2 as with C1.
 That was not measured again. The next step is to train on a small city of `metro`'s shape.
 

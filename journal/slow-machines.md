@@ -74,7 +74,7 @@ Under a [tenfold overload](one-limiter.md#a-limit-in-the-client-on-evidence-of-a
 |---|---|
 | Before | 9, 12, 12 |
 | A follower's report counts only if it came two samples after the leader's first stall | 11, 15, 17, 11 |
-| A leader whose stalls began within eight samples of its leadership waits 30 s | OFFERS |
+| A leader whose stalls began within eight samples of its leadership waits 30 s | Not measured |
 
 The first rule was a wrong guess at the cause: those followers really had no stalls, since the backlog was the leader's. It stays, since an older report cannot speak for the time of the stalls.
 
