@@ -193,12 +193,11 @@ class ModelServerFailureTest extends ModelServerFixture {
     @Test
     void failureRevealsNoParametersOfATaskThatHasOutlivedManyOthers() throws Exception {
         startWorker();
-        ProcessWorker.Task camera = startReadyTask("rtsp://admin:hunter2@camera");
+        startReadyTask("rtsp://admin:hunter2@camera");
         prepareAndCancelTasks(1000);
 
-        startTask("crash");
-
-        assertThat(camera.waitUntilEnded().getFailure())
+        // Only the newest task is sure to get the server's failure. The line begins with the camera's parameters.
+        assertThat(startTask("crash").waitUntilEnded().getFailure())
                 .contains("its last line: cannot serve {parameters}")
                 .doesNotContain("hunter2");
     }
