@@ -35,11 +35,19 @@ Each node stores its site's catalog. Without that, a restarted node would report
 
 The camera example's image, with a layer of 64 MiB, went to sites of five and three machines on one host. The registry sent that layer twice, and `model apply` took 8.4 s and 6.9 s in two runs.
 A tracker's state of 4 MiB kept its checksum through an offload and a return, with 55 and 45 ms between the lines of its stop and its start.
+After SIGSTOP to the node that ran it, the kernel killed the tracker's container in 2.3 s, and the task had its next token after 3.8 s. `ModelCommandTest` requires that order.
+
+`tools/measure/time-image` gave an image of 1 GiB to ten nodes on one disk in 76 s, in one run. None of 50 other tasks stopped. Submissions meanwhile took 15 ms at the median, 615 ms at p99 and at most 1.4 s, probably because ten nodes wrote 20 GiB beside their logs.
+That run ended before it counted the registry's bytes.
+
+`model delete` deleted a model at each site that had no task of it, and those then declined the other sites' tasks. It now lists all sites first.
+
+Of 65 variants of a model file as people save them, none was misread. Those that changed a variable's value gave another version, and the invalid ones named their line.
+
 The tests of containers pass as root and in a user namespace, on a kernel newer than Debian 12's.
 
 ## Open
 
-- No image of 1 GiB was timed, nor its effect on leases. Its chunks pass through the event loops, so measure that first.
 - A file of weights in a layer is stored twice, packed and unpacked. An artifact is stored once.
 - Every machine that trusts a source fetches every model from it. A selector by device type would save disk.
 - An image's layers cannot be zstd, which Debian 12's `umoci` lacks.

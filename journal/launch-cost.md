@@ -30,6 +30,28 @@ On this virtual machine each `exec` costs 1.0 to 1.3 ms, `setpriv` 2.7, and bubb
 For each sandbox a thread spawns `unshare`, since only a process inside a PID namespace can mount its `/proc`. It enters those namespaces, copies each mount with `open_tree`, pivots, attaches them, gives up its privileges and spawns the command.
 Four programs remain beside `unshare`: `env` and `cat` as the first process, and `sh` and `env` before the command, to raise `oom_score_adj` before it can fork.
 
+## What stands between this and 15 ms
+
+`tools/measure/time-launches` counts the busy time of 7 cores while 600 commands start on three nodes, without the protocol's threads, which take 3 to 4.5 ms more. On an otherwise idle machine, in three runs each:
+
+| ms for each start | First 600 | Next 600 |
+|---|---|---|
+| Mostly on one node, two at a time | 16.9 to 20.5 | 16.8 to 19.3 |
+| Spread over three nodes, six at a time | 21.4 to 23.9 | 14.7 to 20.2 |
+
+Three nodes compile the path instead of one, and they share one kernel's locks. On a saturated host the figure is 33 to 36 ms. `perf` divided a start and its stop there as follows:
+
+| | ms |
+|---|---|
+| The command's own `sh` and `sleep` | 3.3 |
+| Five programs around it | 8.7 |
+| The watchdog's thread: `pivot_root`, which visits every thread of the host | 2.4 |
+| Its other mount calls, and waiting for the kernel's one lock of all mounts | 7.7 |
+| The node's threads for the task: 3.7 to resolve the paths of the plan, and the rest for four threads, pipes, `/proc` and the stop | 11.7 |
+
+No small change removes much of it. The next step is a template mount namespace for each plan, which a sandbox copies: that would drop the plan, `pivot_root` and most mounts, about a third of the total.
+It needs no watch on replaced files if a start uses only a template that was built after that start was requested, as all starts of one burst can. Mounts below a private directory would still be made for each sandbox. It was not built.
+
 ## What it changes for the sandbox and the timer
 
 - The timer's chain is the same. The main thread sets it and is the parent of the node's namespace, so no launch can delay either. A failure of the server ends the watchdog, and so all tasks.

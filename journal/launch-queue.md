@@ -34,28 +34,43 @@ A task's wait now begins again with each answer to another task (`AnswerTimer`).
 Counting only earlier requests would fail for a server whose threads take a lock in any order. Counting all would never kill a busy server that ignores one stop.
 So those count that were made before the task's first timeout.
 
-## The shed, and its next step
+## A shed of commands
 
-With the queue, the shed kills nothing. But all 600 commands stop at once, and then wait for their launch.
+With the queue, the shed killed nothing. But all 600 commands stopped at once, and then waited for their launch.
 
-| 600 commands, 6 nodes on 8 cores, two launches at a time on each | Gap p50; p99, ms | All moved |
-|---|---|---|
-| The queue, one run | 3,125; 6,901 | About 8 s |
-| A prototype that waits before the stop, three runs | 30; 92, and 23; 68, and 31; 118 | About 8, 6.3 and 7.0 s |
+A request has its answer within 2 s, and a winner launches only so many commands in that time. Each further one is refused, or stopped and waiting, or still working at its source.
+So a short gap needs the answer `preparing`, which commands never had.
 
-Other tests used the host's other cores. `cluster up` gives each JVM two processors, and so two permits. That probably sets the total of about 95 moves a second, since the cores were half idle.
+| Option | Result |
+|---|---|
+| Stop at once, and wait in the queue | Gap p99 6.9 s |
+| Prepare every command, as a server's task | Not built. It needs no count, but each single move would answer `started: false` and take another round trip and commit, and the outside checker would lose a rule |
+| **Prepare a command only if its machine has more tasks that are not ready than it launches at once** | Chosen. A single move keeps its quick path |
 
-The prototype is not merged. It changes an answer that `tools/promise-check` requires: a move of a one-task command can then be `preparing` without a slow stop. It has three parts:
+The preparation is the sandbox, without its command. It waits in the launch queue below every start, so the commands' own loads pace the stops too.
+The start takes that sandbox if its configuration and its watchdog are unchanged, and otherwise builds another, as for a command with `{fencing_token}`.
 
-1. `ProcessExecutor.prepare` returns a preparation for a command too. That waits in the launch queue, below the priority of every start, and builds the sandbox without releasing its command.
-2. The start takes that sandbox if its `TaskConfig` and its watchdog are unchanged, and otherwise builds another, as for a command with `{fencing_token}`. A failed build is no failure of the preparation.
-3. A worker reports its number of permits. `RestoreQueues.estimateReadiness` requires a preparation only if the machine has more tasks that are not ready than that, so a single move keeps its quick path.
+`tools/promise-check` accepts `preparing` for a command only where the record shows such a queue at its winner. Its damage `prepare_single_commands` shows that it still rejects any other.
+A script that waits for `ready` must also wait for the stop, or it counts the tasks that still work at their source.
 
-The checker must then accept `preparing` where the record shows as many other tasks on the winner's machine that were not ready. A script that waits for `ready` must also wait for the stop, or it counts the tasks that still work at their source.
+On a busy host the shed then still took 8 s, with the cores half idle. The first guess was that two permits are too few for launches that wait for the kernel. The cause was the best fit, which gave 470 of the 600 to one machine.
+A machine's launch queue now counts in its wait, as a queue of restores does, at an assumed 100 ms for a launch. No bid or deadline counts it.
+
+`tools/measure/time-launches`: 600 commands, six nodes with C1 and two permits each, on 7 cores of an otherwise idle AMD EPYC virtual machine. Old and new alternated, three runs of two sheds each.
+
+| | Gap p50, ms | Gap p99, ms | All moved, s | Cores busy |
+|---|---|---|---|---|
+| The queue alone | 1,321 to 1,654 | 2,846 to 4,059 | 3.3 to 4.9 | 45 to 60% |
+| With the preparation and the spreading | 29 to 41 | 75 to 136 | 2.7 to 4.1 | 83 to 88% |
+
+No other task stopped. Each change by itself was timed only on 8 cores of a saturated host, in one run of three sheds. The preparation gave a p99 of 62 to 197 ms, in 7.7 to 9.3 s. With the spreading it was 130 to 205 ms, in 4.9 to 8.8 s.
+So on such a host the shed misses 5 s. A first shed under a profiler, on 4 cores, had a p99 of 1,077 ms.
+
+A cutover's deadline does not know the queue. So in a shed that its winners cannot launch within 9 s, the rest still stop and wait.
 
 ## Readiness at another site
 
-A command that reports `ready` 0.3 s after its start is shown so after 4 to 9 ms at its origin, and after 640 to 758 ms from a site 4 ms away (ten tasks each, on a busy host). The aim is one round trip.
+A command that reports `ready` 0.3 s after its start was shown so after 640 to 758 ms at another site, since a guest's first readiness waited for the next lease renewal. That saves a message for each move.
+A command's is now sent at once: its launch costs a hundred times that message, and the launch queue bounds their rate. Servers' and simulated tasks keep the rule, so their bursts have no further message.
 
-`StatusReporter.isUrgent` leaves a guest's first readiness to the next lease renewal, which saves a message for each task. The next step is to send it at once from a machine that runs processes,
-where a launch costs far more than that message. It has not been tried.
+In the same runs, 10 ms from the origin, the median fell from 661 to 762 ms to 8 or 9 ms, and the slowest of 30 took 12 ms. At the origin itself it is 3 ms.

@@ -8,6 +8,8 @@
 | In files of the node | Survives a restart, but a full disk then stops the log of its site, and secrets need redaction before each write |
 | **In the node's memory, read by a call from the node that has the request** | Chosen. No leader carries it. A node's restart loses it, and only its own log then has the lines |
 
+A server's `stopped` on the socket overtook its last line on standard output, and the task's log lacked that line. An entry now stays open for 1 s, or until the server gets another task.
+
 The task's history names the nodes. A node answers only for tasks of the caller's own site, which its certificate proves.
 
 A failure's text carries the last line through histories, quarantines and events. Filtering each conversion would miss the next route, so `Responder` filters every response for a token below `operator`.
@@ -23,4 +25,7 @@ So a server can keep more than the ledger commits, until it is unloaded.
 
 The tmpfs was sized from the first task, so a camera of 512 MiB crashed the server of one of 16 MiB. A thread of the watchdog now remounts it before each `prepare` and `start` that needs more.
 
-The development host has the controllers only in version 1. `tools/test/cgroup-vm` runs `ProcessLimitsTest` on Debian's kernel 6.1 under QEMU, where it passes. It has not run under systemd, and no test measures the processor shares.
+The development host has the controllers only in version 1. `tools/test/cgroup-vm` runs `ProcessLimitsTest` on Debian's kernel 6.1 under QEMU, as a service of systemd 252 with `Delegate=yes`, where it passes.
+
+The generated unit itself has not run with the controllers. Under emulation the node's warm-up did not end in 150 s, and a second attempt ended with a crash of the emulated JVM. No test measures the processor shares.
+The case to try first on a real host is a restart after SIGKILL, when the unit's cgroup already has its controllers enabled for its children.
