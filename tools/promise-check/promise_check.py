@@ -8,6 +8,7 @@ import sys
 
 from bench_checks import BenchRecord
 from damage import check_damages
+from failover_cases import FAILOVER_CASES, FailoverChecker
 from faults import PROFILES
 from gateway_cases import GATEWAY_CASES, GatewayChecker
 from interface_checks import check_interface
@@ -20,7 +21,8 @@ from status_cases import CASES, CaseChecker, check_cases
 from workloads import WORKLOADS
 
 CLASSES_BY_CASE = {name: checker_class for names, checker_class in (
-    (CASES, CaseChecker), (REPAIR_CASES, RepairChecker), (ROLLOUT_CASES, RolloutChecker), (GATEWAY_CASES, GatewayChecker)) for name in names}
+    (CASES, CaseChecker), (REPAIR_CASES, RepairChecker), (ROLLOUT_CASES, RolloutChecker), (GATEWAY_CASES, GatewayChecker),
+    (FAILOVER_CASES, FailoverChecker)) for name in names}
 
 
 def parse_options():

@@ -15,13 +15,14 @@ import time
 from cluster import EDGEBID, edit_json, wait_until
 from interface_checks import TASK, run_command
 from process_checks import MAX_CRASH_LOSS_US
-from records import SECOND_US, read_clock_us
+from records import SECOND_US, STEP_PERIOD_US, read_clock_us
 from session_checks import RELOAD_DELAY_US
 from status_cases import HOST, ORIGIN, TIMEOUT_S, WITNESS, CaseChecker
 
 BEHAVIORS = ("plain", "inline", "large", "socket", "fork_socket", "delta_socket")
 SMALL = {"accelerator_slots": 0, "memory_mib": 64}
-REPAIR_CASES = ("live_backup", "backup_beside_newer_logs", "lost_voters", "former_voter", "power_cut", "large_site_backup", "long_lease")
+REPAIR_CASES = ("live_backup", "backup_beside_newer_logs", "lost_voters", "former_voter", "power_cut", "large_site_backup", "long_lease",
+                "task_leases", "large_states")
 ROLLOUT_CASES = ("good_rollout", "bad_rollout", "interrupted_rollout")
 
 
@@ -225,9 +226,49 @@ class RepairChecker(StatefulChecker):
                 node.restart_process("intact")
             self.expect_settled("recovery.host_site_loss", tasks)
 
-    def set_disconnect_timeout(self, timeout_s):
+    def check_task_leases(self):
+        """Cuts a host off for 14 s, and its origin's leader dies meanwhile. Only the tasks with a shorter timeout of their own may restart."""
+        self.set_disconnect_timeout(30, "max_disconnect_timeout_s")
+        timeouts_s = {f"{policy}-{timeout_s}": timeout_s for policy in ("continue", "return") for timeout_s in (2, 6, 20)}
+        for (task, timeout_s), behavior in zip(timeouts_s.items(), BEHAVIORS):
+            self.submit_task(task, behavior, host=HOST, on_origin_unreachable=task.partition("-")[0], disconnect_timeout_s=timeout_s, **SMALL)
+        self.expect_settled("status.ready", timeouts_s)
+        time.sleep(5)
+        with self.cluster.apply_link_fault("partitions", {"sites": [HOST], "others": [ORIGIN, WITNESS], "one_way": False}):
+            self.host_cut_us = read_clock_us()
+            time.sleep(11)
+            self.kill_nodes([node for node in self.list_voters() if node.get_health()["leader"]])
+            time.sleep(3)
+        time.sleep(20)
+        self.expect_settled("status.reachable", timeouts_s)
+        for task, timeout_s in timeouts_s.items():
+            first, *later = self.list_executions(task)
+            self.require(first.end_us >= self.host_cut_us + timeout_s * SECOND_US - STEP_PERIOD_US and len(later) == (timeout_s < 14),
+                         "recovery.short_cut", self.host_cut_us, first, later)
+            for run in later:
+                self.require(run.start_us <= self.host_cut_us + (timeout_s + 4) * SECOND_US, "recovery.host_site_loss", self.host_cut_us, run)
+
+    def check_large_states(self):
+        """Moves tasks with 24 MiB of state in a site of eight, where two voters die at once and return with an empty and an intact disk."""
+        tasks = [f"task-{index}" for index in range(4)]
+        for task in tasks:
+            self.submit_task(task, "huge_socket", accelerator_slots=1, memory_mib=512)
+        self.expect_settled("status.ready", tasks)
+        time.sleep(MAX_CRASH_LOSS_US / SECOND_US)
+        for _ in range(3):
+            with self.move_tasks(tasks, 1):
+                time.sleep(MAX_CRASH_LOSS_US / SECOND_US)
+                voters = sorted(self.list_voters(), key=lambda node: not node.get_health().get("leader"))[:2]
+                self.kill_nodes(voters)
+                time.sleep(3)
+            for node, disk in zip(voters, ("empty", "intact")):
+                node.restart_process(disk)
+            self.require(wait_until(lambda: self.cluster.is_site_ready(ORIGIN), TIMEOUT_S), "node.recovery")
+            self.expect_settled("P3.task_lost", tasks)
+
+    def set_disconnect_timeout(self, timeout_s, key="disconnect_timeout_s"):
         with edit_json(self.cluster.directory / "directory.json") as document:
-            next(site for site in document["sites"] if site["id"] == ORIGIN).setdefault("policy", {})["disconnect_timeout_s"] = timeout_s
+            next(site for site in document["sites"] if site["id"] == ORIGIN).setdefault("policy", {})[key] = timeout_s
         time.sleep(RELOAD_DELAY_US / SECOND_US)
 
     def expect_nothing_lost(self, tasks, cancelled):

@@ -25,6 +25,8 @@ WATERMARKS = {"high_watermark": 0.7, "low_watermark": 0.5, "move_cooldown_s": 8}
 
 class CaseChecker:
     settings_by_model = SETTINGS_BY_MODEL
+    site_count = 3
+    origin_policy = {}
 
     def __init__(self, findings, cluster, consumer_port):
         self.findings, self.require, self.cluster, self.consumer_port = findings, findings.require, cluster, consumer_port
@@ -454,7 +456,7 @@ CASES = ("delayed_moves", "unreachable_host", "late_completion", "unhealthy_proc
          "drain", "site_drain", "refusal_reasons", "cooldown", "shedding", "priority", "remote_priority", "stored_refusals",
          "ended_tasks", "return_to_origin", "two_failures")
 WATERMARK_CASES = ("broken_site", "cooldown", "shedding")
-MACHINE_COUNTS = {("two_failures", ORIGIN): 5} | {(name, ORIGIN): 8 for name in ("lost_voters", "former_voter", "power_cut", "large_site_backup")}
+MACHINE_COUNTS = {("two_failures", ORIGIN): 5} | {(name, ORIGIN): 8 for name in ("lost_voters", "former_voter", "power_cut", "large_site_backup", "large_states")}
 STOP_TIMEOUTS_MS = {"late_completion": 500, "unhealthy_processes": 500}
 # They would start thousands of processes.
 SIMULATED_CASES = ("stored_refusals", "ended_tasks")
@@ -464,9 +466,11 @@ def check_cases(findings, directory, classes_by_case):
     for name, checker_class in classes_by_case.items():
         case_directory = directory / name
         case_directory.mkdir(parents=True)
+        site_ids = [f"site-{index}" for index in range(checker_class.site_count)]
         sites = [{"id": site, "district": f"district-{index}", "uplink_mbps": 1000, **(WATERMARKS if name in WATERMARK_CASES else {}),
                   "machines": [{"count": MACHINE_COUNTS.get((name, site), 3), "accelerator_slots": SLOT_COUNT, "memory_mib": 16384}]}
-                 for index, site in enumerate((ORIGIN, HOST, WITNESS))]
+                 for index, site in enumerate(site_ids)]
+        sites[0].update(checker_class.origin_policy)
         links = [{"from": first["id"], "to": second["id"], "rtt_ms": 40} for first, second in itertools.combinations(sites, 2)]
         (case_directory / "city.json").write_text(json.dumps({"name": name, "sites": sites, "links": links}))
         with contextlib.ExitStack() as stack:
