@@ -112,6 +112,9 @@ One file for each key decision: the problem, the options with their numbers, and
 - [Rolling out a new version](rollouts.md)
 - [A server's JVM](server-jvm.md)
 - [Six voters, five voters, and racks](six-voters.md)
+- [What six voters cost for each commit](deferred-followers.md)
+- [Readiness does not wait for a new voter's large states (no bug found)](readiness-and-new-voters.md)
+- [Site failover](site-failover.md)
 - [Not waiting for slow machines](slow-machines.md)
 - [States on a congested uplink](state-congestion.md)
 - [The state store](state-store.md)
