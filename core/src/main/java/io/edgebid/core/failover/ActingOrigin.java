@@ -230,8 +230,13 @@ final class ActingOrigin {
             case RELEASE ->
                 changes.getBindingSequenceNumber(
                         message.getRelease().getAttempt().getTaskId());
+            // Or the statuses of an ended task at this site would answer its suspends in a loop, until its release
+            // leaves.
+            case SUSPEND ->
+                changes.getBindingSequenceNumber(
+                        message.getSuspend().getAttempt().getTaskId());
             // A successor learns the effect of these from the host.
-            case LEASE_GRANT, PREPARE, SUSPEND, CHECKPOINT_REQUEST, MOVE_NOTICE -> 0;
+            case LEASE_GRANT, PREPARE, CHECKPOINT_REQUEST, MOVE_NOTICE -> 0;
             default -> changes.getBindingSequenceNumber();
         };
         Runnable send = () -> table.getSendableMessages().add(host, message);

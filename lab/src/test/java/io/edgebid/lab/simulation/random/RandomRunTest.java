@@ -47,6 +47,13 @@ class RandomRunTest {
         assertThat(failures).isEmpty();
     }
 
+    /** A failover table and the host at its own site exchanged a suspend and a status for ever. */
+    @Test
+    void failoverRunThatLoopedPasses() {
+        assertThat(RandomRun.simulateSeed(FailoverRun.FIRST_SEED + 1802, null).failures())
+                .isEmpty();
+    }
+
     /** Each of these runs failed a check although it kept the promises. */
     @ParameterizedTest
     @ValueSource(
