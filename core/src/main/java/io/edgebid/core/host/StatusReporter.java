@@ -234,7 +234,7 @@ final class StatusReporter {
         if (reservation.getState() == ReservationState.RESERVATION_STATE_RELEASING) {
             return "site %s is stopping it".formatted(context.getSiteId());
         }
-        if (executions.isSuspending(reservation) || relocations.isStopping(reservation)) {
+        if (executions.isSuspending(reservation) || (relocations.isStopping(reservation) && !isLoading(reservation))) {
             return NotReadyReasons.MOVING;
         }
         if (workers.getShutdowns().isLeaseLossImminent()) {
@@ -250,6 +250,12 @@ final class StatusReporter {
             return "it is waiting to start until site %s has a lease from the origin".formatted(context.getSiteId());
         }
         return reservation.getExecutionId() == 0 ? "it is waiting to restart" : "";
+    }
+
+    /** An origin takes {@link NotReadyReasons#MOVING} for an interruption of results, which such a task has not had. */
+    private boolean isLoading(Reservation reservation) {
+        ExecutionProgress progress = executions.findProgress(reservation);
+        return progress != null && !progress.hasBeenReady();
     }
 
     /** Adds a running task's stored state, from which its origin can continue if this whole site is lost. */

@@ -286,6 +286,22 @@ class WorkingSourceTest extends AbstractUpdateTest {
         assertThat(awaitGapMillis(2, 15_000)).isLessThan(MAX_TRANSFER_GAP_MILLIS);
     }
 
+    @Test
+    void offloadOfALoadingTaskThatIsStoppingForAMoveWithinItsSiteIsNotPrepared() {
+        startCity(CityFixture.builder()
+                .addSite(CitySite.of(
+                                ORIGIN, null, 1000, List.of(new MachineGroup(3, 0, 0), new MachineGroup(3, 1, 16_384)))
+                        .withPolicy(NO_CACHE))
+                .addSite(createColdSite(HOST)));
+        city.getNode(ORIGIN, WORKER).getProcessModel().setStopNanos(Timing.fromMillis(600));
+        city.submitPinnedTask(ORIGIN, createCamera(), WORKER);
+        city.sendDrainRequest(
+                ORIGIN, DrainRequest.newBuilder().setMachine(WORKER).setDraining(true));
+        city.runUntil(() -> city.getSite(ORIGIN).getHeld().getAcceleratorSlots() == 1, 500);
+
+        assertPlaced(city.offloadTask(ORIGIN, TASK), HOST);
+    }
+
     /** The task starts at the drained machine before it is ready there, as a server that must catch up does. */
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
