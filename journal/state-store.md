@@ -53,6 +53,8 @@ Release 0.5.0 was not measured again beside them.
   The winner had synced it, but crashed before it saved a state of its own, so no later start asked it. Now a ledger adds each machine that it tells to start from the state.
   Syncing a final state within 200 ms on every holder was tried first. It only narrows the window, and multiplies the syncs of a burst by five.
 - **A silent holder at the origin is worth 60 s.** It is if the alternative is to start again. A power cut in a cutover left a task pending for a minute to save 4 s of work, so such a start now waits for 3 s.
+- **A large state can replace a small one in a ledger.** In seeds 178 and 720896, a guest's state first outgrew 4 KiB during a cut. A witness relayed its name but not its bytes, so the origin restarted the task from nothing.
+  The name now carries the last small state until the origin has a copy. Waiting for the holders instead would keep a task that must return from running for the length of the cut.
 - **A store answers.** One whose writes block let a preparation run into its deadline, and the start then waited for ever. The worker now pings the store's thread while a restore is open.
 - **An unheard node is upgraded.** In seed 712589, a new leader put a task in the store before it had heard its node without one, and every move was then refused. It now inherits that knowledge.
   The opposite default would send every task that a new leader recovers to the blob route, which has no room for a state over 1 MiB. A site that restarts whole during an upgrade still has nothing to inherit.

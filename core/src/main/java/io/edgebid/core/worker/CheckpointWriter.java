@@ -212,6 +212,9 @@ final class CheckpointWriter {
         hasOwnState = true;
         if (state.size() <= Checkpoints.MAX_INLINE_BYTES) {
             inlineState = state;
+            if (saver != null) {
+                saver.setSmallState(state);
+            }
             inlineNanos = nowNanos;
             blob = null;
             return true;

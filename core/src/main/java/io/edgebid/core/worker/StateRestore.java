@@ -88,7 +88,7 @@ final class StateRestore {
                             Checkpoint.newBuilder()
                                     .setElapsedMs(checkpoint.getElapsedMs())
                                     .build(),
-                            ByteString.EMPTY,
+                            stored.getSmallState(),
                             "its checkpoint of %d bytes is lost: %s"
                                     .formatted(stored.getState().getSizeBytes(), failure.message()),
                             ""));

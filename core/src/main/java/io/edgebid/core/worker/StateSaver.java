@@ -6,6 +6,7 @@ import com.google.protobuf.ByteString;
 import io.edgebid.core.model.Checkpoints;
 import io.edgebid.core.model.NodeId;
 import io.edgebid.core.model.StateReferences;
+import io.edgebid.core.model.TableIds;
 import io.edgebid.core.model.Timing;
 import io.edgebid.core.proto.Assignment;
 import io.edgebid.core.proto.Checkpoint;
@@ -90,6 +91,9 @@ final class StateSaver {
     /** Those of the initial state, until this execution's own copies are durable. */
     private List<NodeId> earlierHolders = List.of();
 
+    /** See {@code StoredState.small_state}. */
+    private ByteString smallState = ByteString.EMPTY;
+
     private boolean planned;
     private boolean announcesFiles;
     private boolean ending;
@@ -109,6 +113,16 @@ final class StateSaver {
             latest = new Saved(initial.getStored().getState(), initial.getVersionsList(), Timing.NEVER);
             earlierHolders = StateReferences.decodeHolders(initial.getStored());
             states.addSaver(key, this);
+        }
+        setSmallState(initial.hasStored() ? initial.getStored().getSmallState() : initial.getState());
+    }
+
+    /** Takes the state that a ledger has instead of the first large one. */
+    void setSmallState(ByteString state) {
+        // A failover table's states go to its witnesses, and not to an origin.
+        String origin = assignment.getOrigin();
+        if (!origin.equals(states.getSelector().self().site()) && !TableIds.isTable(origin)) {
+            smallState = state;
         }
     }
 
@@ -219,7 +233,14 @@ final class StateSaver {
     }
 
     private StoredState createPointer(Saved saved) {
+        if (!smallState.isEmpty()
+                && states.getStatus(requireNonNull(key)).copies().entrySet().stream()
+                        .anyMatch(copy -> copy.getKey().site().equals(assignment.getOrigin())
+                                && copy.getValue().durable() != null)) {
+            smallState = ByteString.EMPTY;
+        }
         return StoredState.newBuilder()
+                .setSmallState(smallState)
                 .setKey(requireNonNull(key))
                 .setState(saved.state())
                 .addAllHolders(listHolders())

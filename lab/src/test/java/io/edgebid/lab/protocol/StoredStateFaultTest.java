@@ -47,6 +47,48 @@ class StoredStateFaultTest extends AbstractCheckpointTest {
     }
 
     @Test
+    void guestWhoseFirstLargeStateIsBehindACutContinuesFromItsLastSmallOne() {
+        stateSize = 1000;
+        startTaskAtOrigin();
+        awaitMove(city.offloadTask(ORIGIN, TASK), HOST);
+        city.advanceMillis(3000);
+        long smallCount = readResultCount(states.listExecutions(TASK).getLast().getLastState());
+        city.interceptFrames(sent -> !sent.isLocal() && sent.frame().hasStateTransfer());
+        stateSize = 100_000;
+        city.advanceMillis(6000);
+
+        RecordedExecution next =
+                awaitNextExecution(() -> city.listNodes(HOST).forEach(SimulatedNode::cutPower), 15_000);
+        city.advanceMillis(500);
+
+        assertThat(next.getInitialState().size()).isEqualTo(1000);
+        assertThat(readResultCount(next.getInitialState())).isGreaterThan(smallCount / 2);
+        assertThat(hasReportedLoss(TASK)).isTrue();
+    }
+
+    @Test
+    void smallStateLeavesTheCheckpointOnceTheOriginHasALargeOne() {
+        stateSize = 1000;
+        startTaskAtOrigin();
+        awaitMove(city.offloadTask(ORIGIN, TASK), HOST);
+        stateSize = 100_000;
+        FrameCapture reports = city.recordFrames(sent -> sent.frame().getWorkerReport().getExecutionsList().stream()
+                .anyMatch(status -> status.getCheckpoint().hasStored()));
+
+        city.advanceMillis(12_000);
+
+        assertThat(List.of(reports.listFrames().getFirst(), reports.listFrames().getLast()))
+                .extracting(sent -> sent.frame()
+                        .getWorkerReport()
+                        .getExecutions(0)
+                        .getCheckpoint()
+                        .getStored()
+                        .getSmallState()
+                        .size())
+                .containsExactly(1000, 0);
+    }
+
+    @Test
     void machineThatRestartsATaskOfItsSiteIsAHolderOfItsState() {
         startTaskBesideIdleWorkers();
         FrameCapture starts =

@@ -157,6 +157,7 @@ final class FrameRules {
             entry(".idempotency_key", new TextLimit(2 * ApiLimits.MAX_IDEMPOTENCY_KEY_LENGTH, false)),
             entry(".endpoint", new TextLimit(2048, false)),
             entry(".after_id", new TextLimit(16 << 10, false)),
+            entry("StoredState.small_state", new TextLimit(Checkpoints.MAX_INLINE_BYTES, false)),
             entry("Checkpoint.state", new TextLimit(Checkpoints.MAX_INLINE_BYTES, false)),
             entry("BlobReference.sha256", new TextLimit(32, false)),
             entry("StateChunks.data", new TextLimit(FrameLimits.MAX_LIST_BYTES, false)),
