@@ -73,7 +73,8 @@ final class TableRole {
         ActingOrigin current = findActingOrigin();
         if (current != null && current.getLease().findRivalBallot() >= lastBallot) {
             // A failed candidate has made that witness useless until this leader has a higher ballot.
-            resign(/* handback= */ false);
+            // It keeps its lease meanwhile, or that candidate would campaign beside it again.
+            acting = null;
             startSurvey();
         } else if (current != null) {
             current.tick();
@@ -82,7 +83,8 @@ final class TableRole {
             campaign = null;
         } else if (campaign != null) {
             campaign.tick();
-        } else if (!isCampaignDue.getAsBoolean()) {
+        } else if (!isCampaignDue.getAsBoolean()
+                && (survey == null || context.getAge(survey.getStartNanos()) > AuthorityLease.DURATION)) {
             survey = null;
         } else if (survey == null) {
             startSurvey();

@@ -47,10 +47,11 @@ class RandomRunTest {
         assertThat(failures).isEmpty();
     }
 
-    /** A failover table and the host at its own site exchanged a suspend and a status for ever. */
-    @Test
-    void failoverRunThatLoopedPasses() {
-        assertThat(RandomRun.simulateSeed(FailoverRun.FIRST_SEED + 1802, null).failures())
+    /** Two candidates deposed each other for ever in 1,553. A table and the host at its own site looped in 1,802. */
+    @ParameterizedTest
+    @ValueSource(longs = {1553, 1802})
+    void failoverRunThatLoopedPasses(long index) {
+        assertThat(RandomRun.simulateSeed(FailoverRun.FIRST_SEED + index, null).failures())
                 .isEmpty();
     }
 
