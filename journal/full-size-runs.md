@@ -130,3 +130,21 @@ On the same 80 hosts, a voter's event loop, API, log and collector threads get n
 
 In both runs the median host was 66 to 72% busy, and nearly all of the slowest answers had an origin's leader that waited for a core. What does the product itself achieve, when leaders do not wait?
 144 hosts of 8 cores nearly halve each host's load. Voters get G1 with C1, which is an installed node without its cache.
+
+**It did not collapse**: 97.1% placed, a wait p99 of 641 ms and a gap p99 of 251 ms. [The table](where-the-time-goes.md#the-third-run-eb81775c-on-144-hosts-with-g1-and-c1) has the rest. It cost 140 core-hours.
+Every node was ready after 80 s. The hosts, the JVM and the code all differ from the second run's, so we cannot say which ended the collapse. No leader changed, so this run did not test the changes to failovers.
+The gap's p99 for states of up to 4 KiB was 11,248, 2,886 and 207 ms in the three runs.
+
+## What stands in the way, and the next steps
+
+| Obstacle | Measurement | Next step |
+|---|---|---|
+| **An origin's one event loop** | One leader used 67% of a core at 270 requests a second, and 82% at 712, so most of its cost is for each pass and not for each request. After the burst it stayed at 41%, against 16% before, presumably for its remote tasks' statuses. Its profile is flat: negotiation 14%, the reconciler 13%, Raft 11%, socket writes 8% | Fewer and larger passes when it is busy, and periodic states that bypass the leader |
+| **The path of an unloaded request** | A median of 119 ms or more at every origin | Winners nearer to the radius, and three commits instead of four |
+| **Large states from a slow machine** | A state of 1.4 to 15 MB was not across within 9 s. Its task was stopped at that deadline, and waited for another 4 to 24 s | Keep such a task running while its copy makes progress. We suspect that the store's congestion window takes processor delay for a full link, as the leader's did; reproduce it with `slow_processor` on a source |
+| **The placed share** | Only tasks with a limit of 20 ms were refused | Check whether the hosts' 2.5 ms put their room out of reach. The central reference does not count those |
+| **C2 in a first burst** | The second run | Train the cache with state, six voters and many peers, and run `metro` with it |
+| **Overload still kills tasks** | 7,765 and 14,020 lease expiries on 640 cores | Repeat that size, now that followers wait longer for a saturated leader |
+
+`metro-faults` has not run. Nor has `metro` in the simulator, which keeps every byte of 50 GiB of states and their copies.
+A run on 144 hosts takes about 7 minutes, of which the provisioning takes 2 and the idle time 1.5.

@@ -228,8 +228,8 @@ The limit is counted as before, at a radius of 31 ms. The round trip to the actu
 
 ## `metro` at full size
 
-One run each, on 80 virtual hosts of 8 cores (AMD EPYC) and a driver: 2,893 processes, TLS, data on tmpfs, `--preload-s 30 --idle-s 90`. The hosts' network adds 3 ms, and takes one core of each host.
-The limits are counted as before, at a radius of 31 ms. A profiler ran in the nodes of five sites. [The runs' journal](full-size-runs.md#question-for-several-hosts-metro-on-640-cores) has the causes and the changes.
+One run each, on 80 and then 144 virtual hosts of 8 cores (AMD EPYC) and a driver: 2,893 processes, TLS, data on tmpfs, `--preload-s 30 --idle-s 90`. The hosts' network adds about 3 ms, and takes up to one core of each host.
+The limits are counted as before, at a radius of 31 ms. A profiler ran in the nodes of three to five sites. [The runs' journal](full-size-runs.md#question-for-several-hosts-metro-on-640-cores) has the causes and the changes.
 
 ### The first run: 2c175c33, with the compact profile
 
@@ -286,6 +286,40 @@ The other violations were 184 late releases, 71 late starts, 16 tasks that were 
 | 2,173 other machines | 0.6 | 1.0 | 5.9 | 0.5 | 92 | 1.3 | 2.3 |
 
 The median host was 72% busy. Of the 300 slowest answers, 294 had an origin's leader that waited for a core, beside its own compiler threads.
+
+### The third run: eb81775c on 144 hosts, with G1 and C1
+
+It placed 97.1%, and answered every request in time. No leader changed during the burst, and no lease expired. Its 18 violations were tasks that still waited for their state 10 s after the burst; all of them started later.
+
+| ms | Measured | Limit |
+|---|---|---|
+| Wait p50; p99 | 196; 641 | 82 |
+| Service gap p50; p99 | 62; 251 | 24 |
+| Gap p99 of states up to 4 KiB; 64 KiB; 1 MiB; 16 MiB | 207; 228; 293; 4,941 | |
+| All answered | 10,781 | 10,002 |
+| All sources released | 26,839 | 9,968 |
+
+| Phase, ms | Since its request: p50 | p99 | Participants | Since the first request: half finished | 90% | Last |
+|---|---|---|---|---|---|---|
+| Winner's hold | 45 | 201 | 114 winners | 9,344 | 9,833 | 10,162 |
+| Winner's commit | 133 | 486 | 114 winners | 9,420 | 9,902 | 10,233 |
+| Answered | 196 | 641 | 20 origins | 9,940 | 10,005 | 10,781 |
+| Source stopped | 215 | 5,236 | 475 machines | 9,759 | 12,707 | 26,180 |
+| Ready | 228 | 3,839 | 748 machines | 9,376 | 13,958 | 39,670 |
+| Source released | 373 | 5,332 | 18 origins | 17,027 | 20,377 | 26,839 |
+
+| Until 10,005 ms, % of the time | Event loop: computing | Sending | Waiting for a core | GC pause | Idle | Disk busy | Mean sync, ms |
+|---|---|---|---|---|---|---|---|
+| Top origin's leader | 56 | 11 | 20 | 2.1 | 11 | 58 | 5.0 |
+| 20 origins' leaders | 59 | 7.5 | 10 | 0.4 | 23 | 21 | 1.3 |
+| 99 winners' leaders | 25 | 3.2 | 6.6 | 0.1 | 65 | 12 | 2.0 |
+| 600 followers | 7.4 | 1.0 | 3.3 | 0.1 | 88 | 9.2 | 1.7 |
+| 2,173 other machines | 1.2 | 0.8 | 1.3 | 0.4 | 96 | 1.2 | 1.9 |
+
+- **The origins' leaders were busy**, on hosts that were not: the median host used 40% of its cores. Two origins had 298 of the 300 slowest answers. Their leaders were idle for 4 and 0.3% of that time, and one's host lost 21% to its hypervisor.
+- **Even the burst's first second has a median wait of 119 to 185 ms**, by origin. So a p99 of 150 also needs a shorter path: the median winner was 40 ms away, against a radius of 31.
+- **The last to be ready were large states.** Of 46 gaps over 2 s, 26 began on two hosts that lost 45 to 60% to their hypervisor, as did 16 of the 18 violations.
+- All 879 refusals were `no_capacity`, for tasks with a latency limit of 20 ms.
 
 ## How `bench` measures
 
