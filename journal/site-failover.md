@@ -63,11 +63,12 @@ They check safety and convergence. The times are checked only by `SiteFailoverTe
 | 60 | 9 | A table was activated by its first task, and an origin with empty disks answered 404 for live tasks. Now every site with witnesses campaigns, which also deleted a rule |
 | 1,020 | 3 | A takeover answered an open update, stored that answer at once, and its pending move only 2 s later. A second takeover in between lost the update |
 | | 1 | Not particular to failover: an origin took the stop of a confirmed task for a failed preparation, and never resumed it |
-| About 800 | 1 | A cancelled task's release waited for the witnesses and its suspend did not, so the table and the host in one process answered each other in a loop. Read from a stack trace |
+| 1,200 | 1 | A cancelled task's release waited for the witnesses and its suspend did not, so the table and the host in one process answered each other in a loop. Read from a stack trace |
 | | 1 | An acting origin resigned to outbid a failed candidate's promise. That let the candidate campaign beside it again, for 429 ballots. It now keeps its lease while it raises its ballot |
 | | 1 | Still fails (1000001283): a `PUT` that was answered `unknown` waited 17 s at a paused node, looked new, and replaced a later version. The README lists that issue for cancels. `FailoverClients` should send `If-Match` |
 
-No seed has run a task twice or lowered a token. Six seeded bugs, one for each safety rule, fail a directed test.
+The last three failed on commit 8d55fa3e, where the first two pass with their fixes alone. Seed 1000001553 no longer shows its bug on later commits, so neither fix has a test that is known to fail without it.
+Only 30 seeds have run since those fixes. No seed has run a task twice or lowered a token. Six seeded bugs, one for each safety rule, fail a directed test.
 
 ## Can `continue` be retired?
 
@@ -82,6 +83,7 @@ Decide again after steps 1 to 3 below.
 
 ## Next steps
 
+0. **Write directed tests** for the two loops above, and have `FailoverClients` send `If-Match`.
 1. **Follow the acting origin** in `gateway` (its `SiteClient` and event subscription), `dashboard`, `apply`, `events` and the lab's `LoadDriver`. `EventSubscription` needs the parameter `origin` and a choice among sites, as `ActingOriginSelector` has for calls. The routes exist.
 2. **Give a lost origin's tasks away for good** in `site remove`. Today the origin must stay in the directory. Simplest: let the directory keep its id, district and witnesses without machines, and name a home site for `TableIds.getSiteId` to resolve to. Hosts should also free a table's rows once its origin has left the directory, and a former witness its copy.
 3. **Offload speed.** Each step of a move goes to three witnesses at once, and their commits compete with bids. Try sending placements once a tick, and a checkpoint only if it has changed. Measure with `tools/measure/measure-failover`.
