@@ -63,25 +63,49 @@ The simulator ran 800 offloads at once from one origin, 40 times on one thread. 
 
 The idle calls were the tick of a finished move, and the first copy of a request. Processor time varied from 106 to 228 µs between runs of one build on a shared host, so it showed no difference.
 
-A second measurement sampled `simulate` with the flight recorder, for 32,000 offloads in 40 bursts. It ran the commit before the switch-over and the reconciler with `RowChanges` in turn, on four cores of a busy host.
-
-| Three runs each | Processor time of the whole process, s | Samples in the sites' controllers, % of all |
-|---|---|---|
-| The procedure | 77.7, 69.9, 67.9 | 23.7, 22.8, 22.6 |
-| The reconciler | 69.2, 71.6, 70.9 | 27.5, 27.1, 25.2 |
-
-The whole is unchanged, but that includes the simulator, the checker and the compiler. The controllers' share has grown by a sixth, so a leader's own cost is probably higher than before, and not lower.
-The profile is flat: the function has 7% of the controllers' samples, and `RowChanges` 4%. Only real nodes on a quiet host can show whether the smaller log repays that.
+Sampling `simulate` with the flight recorder showed the same processor time for the whole process (68 to 78 s for 32,000 offloads), and a sixth more in the controllers.
 
 `RowChanges` omits each large part of a row that equals the stored one, in `LeaderContext.write`, so every writer gains and none knows of it. A record for each kind of step would save
 about 20 bytes of scalars more, but each would need its own replay. A diff of serialized rows would make followers parse more than before.
+
+## Processor time on real nodes
+
+Three sites of three processes got bursts of 1,000 offloads of cameras, 50 every 25 ms, each followed by the recalls. The nodes had the compact JVM options (C1) and their data on tmpfs.
+A figure is the median over 9 bursts of the processes' time without their compilers, for each offload. The host was a quiet AMD EPYC with 32 cores, and the builds ran in turn.
+
+| Three runs each, µs | All nine nodes | The origin's leader | Its event loop |
+|---|---|---|---|
+| Release 0.5.0 | 924, 1,039, 987 | 276, 315, 308 | 195, 226, 223 |
+| The reconciler and the pipelined log (3f97b0d3) | 1,060, 1,007, 962 | 377, 351, 351 | 297, 287, 263 |
+
+So the city paid the same, since followers gain from small rows, but the leader paid a sixth more. A profile of its loop was flat. The steps were the same three writes of the row, and each touched more objects.
+These changes followed. The gains are from profiles on a busy host, where the loop took about 500 µs, so they are rough.
+
+| Change | Before, µs | After |
+|---|---|---|
+| The leader's committed ledger takes the whole rows that its controller wrote, instead of rebuilding them from the changes. The two ledgers share their rows again | 5 | 0 |
+| An index is touched only if the row's key in it changes, and a step keeps the placements that it does not change | 17 in `TaskTable`, 7 in the encoder | Not resolved from the noise |
+| The commands that await their effect are a list, which no step copies | 4.4 | 1.3 |
+| A confirm no longer asks each peer and each node whether it has a state store | 1.5 with 2 peers and 3 nodes; it grew with both | Not measured |
+
+What is left is cache misses and, under C1, the `equals` of records, which goes through method handles (12 µs). Caching the typed task would save 5 µs, and a faster deflate level 2.
+In the first full-size run, the reconciler had 4% of an origin's loop, and the ledger 8%, most of it for periodic states. So the next gains are not here.
 
 ## Random seeds
 
 Five of 3,200 new seeds failed, on three builds. Two did by an error of the laboratory. In 710281 a recall took over a stalled preparation, and the checker saw a loaded model and so nothing to prepare. It now asks whether the
 model was loaded when the winner was reserved. Seed 711493 ended 0.2 s into a cutover, so a run now waits after a stop as it does after a start. The other three came after the state store.
 They were [two bugs of the store](state-store.md#wrong-guesses), and in 712981 a run that ended while a requested move waited for its large state.
-A seed costs 1.7 processor-seconds, and the aim of 20,000 is still open.
+
+Seeds 720000 to 729999 then ran on 100c00bc, at 1.4 processor-seconds each. Six failed:
+
+| Seeds | Cause | Fix |
+|---|---|---|
+| 721252, 721768, and by their symptoms 728090 and 729417 | A machine died between a preparation and its confirm. The host kept the failure in its statuses, and the codec decoded each as a winner's failure. The origin missed the stop, and **the task never ran again** | The failure is a field of `Suspended`, and no observation of its own. `TaskReconcilerTest` had not found it, because its own table of stops had the same error. It now also requires that a stop ends the epoch |
+| 724967 | A host reported a loading task that it was moving within its site as interrupted, so an offload prepared it and answered `started: false` | It gives that reason only for a task that has been ready |
+| 720896 | A guest's first large state replaced its small one before the origin had a copy | See [the state store](state-store.md) |
+
+The aim of 20,000 passing seeds on one commit is still open. It takes 8 processor-hours, and idle priority did not keep them from starving other tests on the same host.
 
 ## Two rules fewer
 
@@ -98,9 +122,29 @@ version stayed on 13 of 24 tasks. A request's age already stops most late offloa
 
 ## A wrong guess: the size
 
-The aim was two thirds of the replaced lines. With the four classes that were only rewritten, those were 4,146. Their successors have 4,449: 2,118 in the function and its types, and 2,331 at the boundary. That includes later features, such as timed bids.
-The old code used the row as its model, and so needed no types, codecs or facts, which are 1,204 lines. The rules themselves shrank, but nearly each that is left has a test of a case that users see.
-These would shrink it further, each at a price:
+The aim was two thirds of 3,900 lines, which is 2,600. The count is `wc -l` over the replaced classes and over their successors: `core/move`, `Origin`, `ReconcilerDriver`, `TaskCodec`, `HostCodec`, `OriginFacts`, `SiteFinder`,
+`SiteSearch`, `TaskWriter`, `MoveScheduler`, `DrainTracker` and `Relocator`.
+
+| | Files | Lines | Without imports, comments and blank lines |
+|---|---|---|---|
+| Release 0.5.0 | 20 | 4,167 | 3,010 |
+| At the switch-over | | 4,354 | |
+| eb81775c | 27 | 4,638 | 3,331 |
+
+Since the switch-over, timed bids have added 102 lines, the state store with its pre-copy 37, digests in renewals 31, the window of evictions 29, site failover about 30, and making room within a site 6.
+The old code used the row as its model, and so needed no types, codecs or facts, which are 1,204 lines. Even without all of them, over 3,400 would be left.
+
+The rules cannot go either. One run of the protocol tests had 33 of the smallest rules switched off together, and 34 tests failed. By their names, they account for 25 of the rules.
+The other eight have about 60 lines, and each has a reason that still holds, so they stay and need a test:
+
+| Rule without an evident test | Is in |
+|---|---|
+| An update drops a winner that keeps failing; a recovery tries the old version after any refusal of the new one | `delaySearch`, `refuseSearch` |
+| A slow stop commits its hold if that obstructs a burst; a blob's winner commits before its confirm | `advanceQuickStop`, `instructHosts` |
+| The cutover begins before a duration that an update extends; no offload while the last one's site is unknown | `advancePreparation`, `isExcluded` |
+| A cut-off origin names that cause; a new leader frees its own orphaned holds | `refuseUnadmitted`, `removeOrphanedHolds` |
+
+These changes would shrink the code, each at a price:
 
 | Change | Lines, estimated | Price |
 |---|---|---|
