@@ -44,6 +44,41 @@ Release 0.5.0 was not measured again beside them.
 - The simulated runs had slightly different declared uplinks and slot counts. With wholly changing states over 100 Mbit/s, the 95 or so tasks that had their turn had gaps of up to 1.6 s.
   The others were stopped together at their deadline, and waited for up to 11 s. That city declared 100 times its bandwidth, so the deadline was 16 s. `narrow-rewritten` declares the true one, and has not been run.
 
+### After the changes below
+
+[The manual](../docs/performance.md#large-states) has the current single runs. They did not alternate with those above, and used tmpfs.
+
+| Change | By itself |
+|---|---|
+| The first state goes to the task's file while it arrives | `slot`: 5.9 to 4.8 s, or 89% of the link. The second run also had tmpfs and the new window |
+| No early copy of a state that changes wholly | `narrow-rewritten` ends in 17.0 s, without a forced cutover. Its gap p99 was 1,727 ms until the [window changed](state-congestion.md#a-shorter-queue-for-the-state-store) |
+| A preparation starts again when a first large state is stored | Tested in the simulator. It did not repair the short run of `trackers` |
+
+- **The short run of `trackers` got worse**, from a p99 of 7.5 s to 28, and we did not separate the causes. Of its answers, 72 named a deadline of 9 s, since no ledger had a state yet.
+  An origin's node then sent 9.5 MB/s on 0.4 cores, while its event loop waited for a core as long as it ran. So we suspect the window, whose halved target makes it more sensitive to such waits.
+  `narrow` also takes 18.1 s instead of 14.7. **Compare both targets on real processes first.**
+- Three more rounds ran three cities at once on one disk of a quiet 32-core host. `trackers` had a gap p99 of 104, 645 and 92 ms, the last with 332 violations. Each short run had hundreds.
+  The neighboring cities' answers missed their deadline, so they have no figures. We suspect that 7 GiB of first copies stalled the logs' syncs, and did not confirm it. Nothing paces a store's writes.
+
+## What an idle task costs
+
+Two sites of `metro-small`: 19 nodes and 1,143 tasks on 4 cores and one disk, one run of each build, side by side. Two voters were traced with `strace` for 7 s.
+
+| Each second | Before | Rounds and the sweep |
+|---|---|---|
+| The stores' threads: cores; wake-ups | 0.30; 560 | 0.20; 279 |
+| A voter's `states`: syncs; KiB; writes | 1; 1,472, 2,485; 189, 256 | 1; 1,481, 2,487; 72, 95 |
+| Its `states.index`: syncs; KiB | 1; 4, 8 | 1; 5, 8 |
+| Its `log`, before small states were taken less often | 11, 17; 2,140, 1,985 | 13, 18; 2,140, 2,141 |
+
+- **Rounds.** Periodic copies leave together once a second, and only a task that waits for something gets the tick of 100 ms.
+- **We blamed the number of syncs, and were wrong.** With 128 writers of 135 MB/s in all on that disk, a probe's sync had a p99 of 1.7 ms with two syncs for each commit, and 1.4 with one.
+  The size of the requests mattered: 2.2 ms at 32 KiB and 5.2 at 8. Committing every 3 s instead of every second made the latter 205 ms.
+- **The sweep.** In a model of the allocator, the lowest free slot gave requests of 15 KiB after 20 s, and 4.7 after 400. A sweep with a slack of an eighth, a quarter, a half and the whole gave 7.8, 13, 23 and 56 KiB after 400 s.
+  We took a half, since the slack is also page cache. Skipping small holes gained little.
+- On one disk of a quiet 32-core host, `metro-small` (eb81775c, with every other change of the release) now has no violation in three runs. It placed 99.8 to 100%, with a wait p99 of 829, 878 and 1,021 ms and a gap p99 of 434, 498 and 619.
+  Syncs took 12 to 20 ms, and origins' leaders waited for a core for 41 to 44% of the time.
+
 ## Wrong guesses
 
 - **One witness is enough for a final state.** It may be the one that the origin cannot reach, and no later state follows. A final state goes to all of them.
@@ -63,9 +98,11 @@ Release 0.5.0 was not measured again beside them.
 
 - **Delete the blob route** once release 0.5.0 is no longer a peer: `node/blob` but for reading old files, `CheckpointGate`, `BlobReplicator`, `FallbackStates`, `LostBlobs`, `StateFetches`, and the tests marked `@BlobRoute`.
   It is also what a state of up to 1 MiB takes when its own node's store is full or frozen, so that needs another answer first.
-- **A state that changes wholly crosses the link twice**: once for the preparation, and once after the stop. The source knows that (`ChangeMeter`), and should say so in its offer. The winner can then skip the first copy, unless its restore needs one.
-  The machines of a site also take their turns independently, so such gaps grow with their number.
-- **A task whose first large state has no second copy yet is moved unprepared.** Its status should tell the origin that one is coming.
+- **Tell a wait for a core from a queue.** It is the likely cause of the longest gaps in `trackers` and in `metro`. [The window's entry](state-congestion.md#a-shorter-queue-for-the-state-store) has the next step.
+- **A task whose first large state has no second copy yet gets the deadline of 9 s.** Its status should tell the origin the size of the state that is coming.
+- Pace the first copies of large states by the log's sync time.
+- The machines of a site take their turns independently, so the gaps of states that change wholly grow with their number.
+- No test has a real `llama-server` slot, or samples the heap during a move of 512 MiB.
 - The simulator keeps every byte of every copy. `ChunkFormat` can scale states down, as the store's own tests do, but the simulated network and disks do not charge for the nominal size yet.
 - The node's warm-up does not run the store.
 - The copies of a task that runs nowhere are not repaired once its last node has restarted.
