@@ -77,9 +77,13 @@ A figure is the median over 9 bursts of the processes' time without their compil
 |---|---|---|---|
 | Release 0.5.0 | 924, 1,039, 987 | 276, 315, 308 | 195, 226, 223 |
 | The reconciler and the pipelined log (3f97b0d3) | 1,060, 1,007, 962 | 377, 351, 351 | 297, 287, 263 |
+| Release 0.5.0, in a second, noisier series | 1,266, 1,022, 998 | 365, 293, 303 | 267, 220, 216 |
+| With the changes below and others (2a16dfcf), in that series | 1,012, 1,073, 1,491 | 361, 377, 541 | 284, 294, 394 |
 
 So the city paid the same, since followers gain from small rows, but the leader paid a sixth more. A profile of its loop was flat. The steps were the same three writes of the row, and each touched more objects.
 These changes followed. The gains are from profiles on a busy host, where the loop took about 500 µs, so they are rough.
+**The second series shows no gain from them, and the leader still pays a fifth more than in 0.5.0.** On the busy host the two were level (464 and 472 µs, one run each).
+A guess for the difference is that an idle leader makes more and smaller commits with the pipelined log. The next step is to count commits for each offload, and to profile both builds on a quiet host.
 
 | Change | Before, µs | After |
 |---|---|---|
@@ -89,7 +93,7 @@ These changes followed. The gains are from profiles on a busy host, where the lo
 | A confirm no longer asks each peer and each node whether it has a state store | 1.5 with 2 peers and 3 nodes; it grew with both | Not measured |
 
 What is left is cache misses and, under C1, the `equals` of records, which goes through method handles (12 µs). Caching the typed task would save 5 µs, and a faster deflate level 2.
-In the first full-size run, the reconciler had 4% of an origin's loop, and the ledger 8%, most of it for periodic states. So the next gains are not here.
+In the first full-size run, the reconciler had 4% of an origin's loop, and the ledger 8%, most of it for periodic states.
 
 ## Random seeds
 
@@ -105,7 +109,7 @@ Seeds 720000 to 729999 then ran on 100c00bc, at 1.4 processor-seconds each. Six 
 | 724967 | A host reported a loading task that it was moving within its site as interrupted, so an offload prepared it and answered `started: false` | It gives that reason only for a task that has been ready |
 | 720896 | A guest's first large state replaced its small one before the origin had a copy | See [the state store](state-store.md) |
 
-The aim of 20,000 passing seeds on one commit is still open. It takes 8 processor-hours, and idle priority did not keep them from starving other tests on the same host.
+All six pass on 64b015b4, although a seed may take another path there. The aim of 20,000 passing seeds on one commit is still open. It takes 8 processor-hours, and idle priority did not keep them from starving other tests on the same host.
 
 ## Two rules fewer
 
