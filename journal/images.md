@@ -38,7 +38,7 @@ A tracker's state of 4 MiB kept its checksum through an offload and a return, wi
 After SIGSTOP to the node that ran it, the kernel killed the tracker's container in 2.3 s, and the task had its next token after 3.8 s. `ModelCommandTest` requires that order.
 
 `tools/measure/time-image` gave an image of 1 GiB to ten nodes on one disk in 76 s, in one run. None of 50 other tasks stopped. Submissions meanwhile took 15 ms at the median, 615 ms at p99 and at most 1.4 s, probably because ten nodes wrote 20 GiB beside their logs.
-That run ended before it counted the registry's bytes.
+That run ended before it counted the registry's bytes, and a second one on 4 cores reached its time limit. So one crossing is shown only for 64 MiB, and for three nodes in `ModelCommandTest`. The tool's last two steps have not yet run.
 
 `model delete` deleted a model at each site that had no task of it, and those then declined the other sites' tasks. It now lists all sites first.
 
