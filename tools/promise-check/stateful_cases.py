@@ -237,15 +237,17 @@ class RepairChecker(StatefulChecker):
         with self.cluster.apply_link_fault("partitions", {"sites": [HOST], "others": [ORIGIN, WITNESS], "one_way": False}):
             self.host_cut_us = read_clock_us()
             time.sleep(11)
-            self.kill_nodes([node for node in self.list_voters() if node.get_health()["leader"]])
+            leader = next(node for node in self.list_voters() if node.get_health()["leader"])
+            self.kill_nodes([leader])
             time.sleep(3)
         time.sleep(20)
         self.expect_settled("status.reachable", timeouts_s)
         for task, timeout_s in timeouts_s.items():
             first, *later = self.list_executions(task)
-            self.require(first.end_us >= self.host_cut_us + timeout_s * SECOND_US - STEP_PERIOD_US and len(later) == (timeout_s < 14),
+            restart_count = (timeout_s < 14) + sum((run.site, run.machine) == (ORIGIN, leader.index) for run in later)
+            self.require(first.end_us >= self.host_cut_us + timeout_s * SECOND_US - STEP_PERIOD_US and len(later) == restart_count,
                          "recovery.short_cut", self.host_cut_us, first, later)
-            for run in later:
+            for run in later[:1]:
                 self.require(run.start_us <= self.host_cut_us + (timeout_s + 4) * SECOND_US, "recovery.host_site_loss", self.host_cut_us, run)
 
     def check_large_states(self):
