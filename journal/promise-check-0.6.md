@@ -74,7 +74,7 @@ Comparing the names of all test methods at two commits found more than reading t
 
 ## Site failover, task leases and the state store
 
-A second model added `dark_origin`, `cut_origin`, `failing_witnesses`, `task_leases` and `large_states`. Each row ran once, on cd452053 unless it says otherwise, on a shared host at load averages up to 45.
+A second model added `dark_origin`, `cut_origin`, `failing_witnesses`, `task_leases` and `large_states`. Each row ran once, on cd452053 unless it says otherwise, on a busy shared host.
 
 | Command | Nodes, cores | Calls | Faults | Result |
 |---|---|---|---|---|
@@ -83,12 +83,13 @@ A second model added `dark_origin`, `cut_origin`, `failing_witnesses`, `task_lea
 | `failing_witnesses` | 12, 4 | 483 | 5 | **Failed:** findings 5 and 6. No answer was undone |
 | `task_leases` | 9, 4 | 6 | 2 | Tasks with timeouts of 2 and 6 s stopped after 3.0 and 7.1 s, and those with 20 s ran on. The case wrongly rejected the restart of two tasks on the leader that it kills, and was corrected |
 | `X --sites 4 --rate 30 --faults all` | 12, 8 | 3,026 | 10 | **Failed:** findings 5 and 7. P1 to P5 held in 531 processes; longest wait 1,632 ms, at most 3.9 s of work lost |
+| `X --sites 4 --rate 30 --faults shutdown` | 12, 4 | 3,026 | 3 | **Failed on a starved host** (load average 77, steps up to 0.7 s apart): 21 calls without a definite answer, 3 unexplained `started: false`, 3 restarts over 25 s, and finding 7 in 126 reads. No overlap, overcommit or lost state. Not repeated |
 
-5. **Open: a node with an empty disk serves only after its whole warm-up**, which took over 25 s in all five such restarts, and 31 and 39 s by two logs. One with a stale disk took 4 s. This is finding 3 again.
+5. **Open: a node with an empty disk serves only after its whole warm-up**, which took over 25 s in all five such restarts under `--faults all`, and 31 and 39 s by two logs. One with a stale disk took 4 s. This is finding 3 again.
    A site of three that was killed as a whole has no leader meanwhile. Next: serve first, as a restarted node does, unless the site is new.
 6. **Open, seen once: a failover task restarted after 15.4 s, from a state 10.8 s old**, with no `checkpoint_error`. A witness's node had been killed 0.4 s before the origin. Two other large states were 9.2 and 9.4 s old, and small ones 4.3 s.
    By reading, that node had their only current copy outside the origin, which is a documented limit. Next: repeat it in the simulator, and store such states at two witnesses.
-7. **Seen once: `api.duration_not_carried`**, in 9 reads. In the example that was read, a task of 0.2 s ended 0.5 s after it was ready, while three nodes warmed up. That rule needs spare cores.
+7. **`api.duration_not_carried`**, in 9 reads on 8 cores. In the example that was read, a task of 0.2 s ended 0.5 s after it was ready, while three nodes warmed up. That rule needs spare cores.
 
 The review of tests found three gaps, all closed: a passing case of `FailureDetectorTest` had become an expected failure, no test ran the failover seeds, and a failover in `OutageTest` got no retry.
 The exception that lets a one-task command answer `preparing` behind two other launches applied to 12 of 70 moves in one session, so single moves are still checked.
@@ -96,7 +97,7 @@ The exception that lets a one-task command answer `preparing` behind two other l
 ## Not checked
 
 - `large_states` has never run, and `power_cut` was not repeated after e0f2878b, which addresses finding 4.
-- Sites of six voters, and so deferred followers, under `--faults all` with the state store. Begin with `X --sites 3 --processes-per-site 7 --rate 25`.
+- Sites of six voters, and so deferred followers, under random faults with the state store. Begin with `X --sites 3 --processes-per-site 7 --rate 25`, and `--faults shutdown` on a quiet host.
 - That the failover cases detect a broken protocol: they have no damages or mutations yet.
 - The gateway under more than two faults.
 - Real power loss. SIGKILL keeps the page cache, so only the simulator tests the overlapping syncs of the log and the store.
