@@ -2,15 +2,14 @@ package io.edgebid.lab.disk;
 
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 
 /** The content of a file in memory. An append copies at most one page, whatever the file's size. */
 final class PagedBytes {
-    private static final int PAGE_BYTES = 64 << 10;
+    private static final int PAGE_BYTES = Page.SIZE_BYTES;
 
-    /** An array may be shorter than its page, whose rest is then zero. So are all bytes beyond {@link #size}. */
-    private final List<byte[]> pages = new ArrayList<>();
+    /** All bytes beyond {@link #size} are zero. */
+    private final List<Page> pages = new ArrayList<>();
 
     private int size;
 
@@ -27,12 +26,11 @@ final class PagedBytes {
         if (newSize < size) {
             pages.subList(pageCount, pages.size()).clear();
             if (pageCount > 0) {
-                byte[] last = pages.getLast();
-                Arrays.fill(last, Math.min(last.length, newSize - (pageCount - 1) * PAGE_BYTES), last.length, (byte) 0);
+                pages.getLast().truncate(newSize - (pageCount - 1) * PAGE_BYTES);
             }
         }
         while (pages.size() < pageCount) {
-            pages.add(new byte[0]);
+            pages.add(new Page());
         }
         size = newSize;
     }
@@ -43,12 +41,7 @@ final class PagedBytes {
         for (int position = offset; data.hasRemaining(); ) {
             int start = position % PAGE_BYTES;
             int length = Math.min(data.remaining(), PAGE_BYTES - start);
-            byte[] page = pages.get(position / PAGE_BYTES);
-            if (page.length < start + length) {
-                page = Arrays.copyOf(page, Math.clamp(2L * page.length, start + length, PAGE_BYTES));
-                pages.set(position / PAGE_BYTES, page);
-            }
-            data.get(page, start, length);
+            pages.get(position / PAGE_BYTES).writeBytes(start, data, length);
             position += length;
         }
     }
@@ -58,8 +51,7 @@ final class PagedBytes {
         for (int position = (int) Math.min(offset, size); position < size && buffer.hasRemaining(); ) {
             int start = position % PAGE_BYTES;
             int length = Math.min(Math.min(buffer.remaining(), size - position), PAGE_BYTES - start);
-            byte[] page = pages.get(position / PAGE_BYTES);
-            buffer.put(page.length < start + length ? Arrays.copyOf(page, start + length) : page, start, length);
+            pages.get(position / PAGE_BYTES).readBytes(start, buffer, length);
             position += length;
         }
     }

@@ -57,6 +57,16 @@ public final class ProcessModel {
     private int launchConcurrency;
     private List<ModelDeviceNeeds> deviceNeeds = List.of();
     private int maxSlotsPerExecution;
+    private boolean sparseStates;
+    private @Nullable SimulatedExecutor currentExecutor;
+
+    /** See {@link SimulatedExecutor#setSparseStates}. */
+    void enableSparseStates() {
+        sparseStates = true;
+        if (currentExecutor != null) {
+            currentExecutor.setSparseStates(true);
+        }
+    }
 
     /** Each stop takes a random time below {@code maxStopNanos}. Call it before the execution starts. */
     public void setMaxStopNanos(long maxStopNanos) {
@@ -180,6 +190,8 @@ public final class ProcessModel {
                     }
                 },
                 (spec, resultCount) -> sizer.chooseSize(spec, resultCount));
+        executor.setSparseStates(sparseStates);
+        currentExecutor = executor;
         configurer.accept(executor);
         return new TaskExecutor() {
             @Override

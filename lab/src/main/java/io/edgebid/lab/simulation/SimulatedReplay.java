@@ -43,6 +43,7 @@ public final class SimulatedReplay implements ReplayTarget {
     public static RunRecord simulateScenario(
             Scenario scenario, ReplayTiming timing, SimulationSettings settings, @Nullable Consumer<String> trace) {
         SimulatedCity city = new SimulatedCity(scenario.city(), settings);
+        city.listNodes().forEach(node -> node.getProcessModel().enableSparseStates());
         if (trace != null) {
             city.addListener(new MessageTrace(city.getEvents(), trace));
         }

@@ -13,8 +13,9 @@ import org.jspecify.annotations.Nullable;
  *
  * @param stateBytes 0 for a task whose only state is its count of results
  * @param contextTokens what it prefills on a new machine; 0 for the transcript of its {@link WorkProfile}
+ * @param sparse whether a state file has the content that {@link SparseChunks} describes
  */
-public record DeclaredWork(int stateBytes, int changedBytesPerS, int contextTokens) {
+public record DeclaredWork(int stateBytes, int changedBytesPerS, int contextTokens, boolean sparse) {
     public static final DeclaredWork NONE = new DeclaredWork(0, 0, 0);
 
     private static final int MAX_STATE_BYTES = 1 << 30;
@@ -29,6 +30,14 @@ public record DeclaredWork(int stateBytes, int changedBytesPerS, int contextToke
         if (changedBytesPerS > 0 && stateBytes == 0) {
             throw new IllegalArgumentException("changed_bytes_per_s needs state_bytes, got " + changedBytesPerS);
         }
+    }
+
+    public DeclaredWork(int stateBytes, int changedBytesPerS, int contextTokens) {
+        this(stateBytes, changedBytesPerS, contextTokens, false);
+    }
+
+    DeclaredWork withSparse(boolean newSparse) {
+        return new DeclaredWork(stateBytes, changedBytesPerS, contextTokens, newSparse);
     }
 
     /** Returns {@link #NONE} for parameters of any other form, which are meant for a real task. */

@@ -34,6 +34,7 @@ public final class SimulatedExecutor implements TaskExecutor {
     private final Map<Integer, PrefillScheduler> prefillSchedulersByMachine = new HashMap<>();
     private final Map<Long, SyntheticFile> filesByHoldId = new HashMap<>();
     private StateListener stateListener = StateListener.NONE;
+    private boolean sparseStates;
 
     public SimulatedExecutor(EventLoop loop) {
         this(loop, (_, _) -> Fault.NONE, SimulatedStates.Sizer.FINAL_ONLY);
@@ -48,6 +49,11 @@ public final class SimulatedExecutor implements TaskExecutor {
     /** Makes all later restores on {@code machine} share this rate. Without it, each has that of its model. */
     public void setPrefillRate(int machine, double tokensPerS) {
         prefillSchedulersByMachine.put(machine, new PrefillScheduler(loop, tokensPerS));
+    }
+
+    /** See {@link SparseChunks}. All executors of a city need the same value, from before its first task. */
+    public void setSparseStates(boolean sparseStates) {
+        this.sparseStates = sparseStates;
     }
 
     public void setStateListener(StateListener stateListener) {
@@ -76,8 +82,7 @@ public final class SimulatedExecutor implements TaskExecutor {
     @Override
     public @Nullable StateFile findStateFile(Assignment assignment, long sizeBytes) {
         try {
-            DeclaredWork work =
-                    DeclaredWork.parseParameters(assignment.getSpec().getParameters());
+            DeclaredWork work = parseWork(assignment.getSpec());
             return work.stateBytes() <= Checkpoints.MAX_INLINE_BYTES && sizeBytes <= Checkpoints.MAX_STATE_BYTES
                     ? null
                     : filesByHoldId.computeIfAbsent(
@@ -99,9 +104,13 @@ public final class SimulatedExecutor implements TaskExecutor {
         return models;
     }
 
+    private DeclaredWork parseWork(TaskSpec spec) throws StartException {
+        return DeclaredWork.parseParameters(spec.getParameters()).withSparse(sparseStates);
+    }
+
     private SimulatedInstance createInstance(Assignment assignment, long nowNanos) throws StartException {
         TaskSpec spec = assignment.getSpec();
-        DeclaredWork work = DeclaredWork.parseParameters(spec.getParameters());
+        DeclaredWork work = parseWork(spec);
         // A simulation needs no device, so a task with too many slots to list runs without indexes.
         List<Integer> slots = spec.getAcceleratorSlots() > SlotAllocator.MAX_SLOTS_PER_EXECUTION
                 ? List.of()

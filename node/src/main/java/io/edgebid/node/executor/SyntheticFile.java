@@ -19,6 +19,9 @@ final class SyntheticFile implements StateFile {
     private final NavigableMap<Integer, Integer> missingRanges = new TreeMap<>();
 
     private SyntheticState state;
+    /** The version that the missing ranges still have, if that is known. */
+    private @Nullable SyntheticState previous;
+
     private boolean valid;
 
     SyntheticFile(String taskId, DeclaredWork work) {
@@ -29,7 +32,20 @@ final class SyntheticFile implements StateFile {
 
     /** Returns null unless the file has exactly the bytes of some version. */
     synchronized @Nullable SyntheticState findState() {
-        return valid && missingRanges.isEmpty() ? state.createCopy() : null;
+        return valid && isComplete() ? state.createCopy() : null;
+    }
+
+    /** The store omits a chunk whose overwritten bytes have kept their values. */
+    private boolean isComplete() {
+        SyntheticState base = previous;
+        if (base != null) {
+            missingRanges
+                    .entrySet()
+                    .removeIf(range -> Arrays.equals(
+                            base.readBytes(range.getKey(), range.getValue()),
+                            state.readBytes(range.getKey(), range.getValue())));
+        }
+        return missingRanges.isEmpty();
     }
 
     @Override
@@ -81,6 +97,9 @@ final class SyntheticFile implements StateFile {
         if (!valid || version.getAsLong() < state.getVersion()) {
             state = new SyntheticState(taskId, work);
             missingRanges.put(0, state.getLength());
+            previous = null;
+        } else {
+            previous = isComplete() ? state.createCopy() : null;
         }
         valid = true;
         state.advanceTo(

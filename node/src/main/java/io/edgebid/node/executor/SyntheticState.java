@@ -25,6 +25,8 @@ final class SyntheticState implements ReadOnlyStateFile {
     /** The golden ratio, as in SplitMix64. */
     private static final long GAMMA = 0x9e3779b97f4a7c15L;
 
+    private static final byte[] ZEROS = new byte[SparseChunks.CHUNK_BYTES];
+
     /** Receives the range from {@code start} up to {@code end}. */
     @FunctionalInterface
     interface RangeConsumer {
@@ -34,6 +36,7 @@ final class SyntheticState implements ReadOnlyStateFile {
     private final long seed;
     private final int sizeBytes;
     private final int changedBytesPerS;
+    private final boolean sparse;
     /** The run that last wrote the bytes from each offset up to the next. Run 0 is the initial content. */
     private final NavigableMap<Integer, Long> runsByOffset = new TreeMap<>(Map.of(HEADER_BYTES, 0L));
 
@@ -45,12 +48,14 @@ final class SyntheticState implements ReadOnlyStateFile {
         seed = taskId.chars().asLongStream().reduce(GAMMA, (hash, character) -> mixBits(hash + character));
         sizeBytes = Math.max(HEADER_BYTES, work.stateBytes());
         changedBytesPerS = work.changedBytesPerS();
+        sparse = work.sparse() && sizeBytes > SparseChunks.CHUNK_BYTES;
     }
 
     private SyntheticState(SyntheticState original) {
         seed = original.seed;
         sizeBytes = original.sizeBytes;
         changedBytesPerS = original.changedBytesPerS;
+        sparse = original.sparse;
         runsByOffset.putAll(original.runsByOffset);
         version = original.version;
         resultCount = original.resultCount;
@@ -162,7 +167,11 @@ final class SyntheticState implements ReadOnlyStateFile {
         long runSeed = mixBits(seed + run);
         for (int offset = start; offset < end; ) {
             long word = mixBits(runSeed + offset / Long.BYTES * GAMMA);
-            if (offset % Long.BYTES == 0 && end - offset >= Long.BYTES) {
+            int zeroCount = sparse ? Math.min(end - offset, SparseChunks.countZeroBytes(offset)) : 0;
+            if (zeroCount > 0) {
+                output.put(ZEROS, 0, zeroCount);
+                offset += zeroCount;
+            } else if (offset % Long.BYTES == 0 && end - offset >= Long.BYTES) {
                 output.putLong(word);
                 offset += Long.BYTES;
             } else {
