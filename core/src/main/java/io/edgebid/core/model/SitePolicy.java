@@ -11,6 +11,19 @@ import org.jspecify.annotations.Nullable;
 /**
  * How a site manages its own load. A null component is not set. Fractions apply to each resource separately.
  *
+ * <p>The rules that are off unless set depend on facts that only the operator has:
+ *
+ * <ul>
+ *   <li>A watermark keeps room free without a request, at the cost of moves. Set it where load is uneven, as {@code city
+ *       init} does (journal/self-management.md).
+ *   <li>The reserve and the limits on other origins keep room for urgent or local tasks, and refuse others while it is
+ *       unused. Set them where those must not wait for an eviction (journal/self-management.md, journal/guests.md).
+ *   <li>Hints save a first task its model's load, and take memory. Give them before a known peak
+ *       (journal/warm-capacity.md).
+ *   <li>Witnesses let a task outlive this site, and stop it when two of them are down. Name them for tasks that do not
+ *       depend on this site (journal/site-failover.md).
+ * </ul>
+ *
  * @param highWatermark above it the site sheds, and no background move takes the site over it
  * @param lowWatermark where shedding stops, and up to which the site's own tasks return
  * @param reservedFraction kept free for tasks whose priority is at least {@code reservedPriority}

@@ -27,7 +27,8 @@ import org.jspecify.annotations.Nullable;
  * @param sharedPaths files and directories that tasks may read and write
  * @param host what {@code {host}} stands for; by default the host of the node's peer address
  * @param stopTimeoutMs the time between SIGTERM and SIGKILL
- * @param trustedSources the prefixes of the images and URLs that a model from the API may name. Without them it gets no such model
+ * @param trustedSources the prefixes of the images and URLs that a model from the API may name. By default there
+ *     are none, since such a model runs code here. List them to change models without a restart (journal/images.md)
  * @param cdiDirectories where the specifications of the Container Device Interface are
  */
 public record ProcessExecutorConfig(

@@ -12,6 +12,9 @@ import java.util.random.RandomGenerator;
  *
  * <p>A collection that requests could wait for is postponed, and a leader then passes on its leadership first
  * (journal/stalls.md).
+ *
+ * <p>It is off unless {@code edgebid.trimHeap} is set, since G1 needs no full collection and an installed node keeps its
+ * heap for the next burst. Set that with the serial collector, where many nodes share a host's memory.
  */
 final class HeapTrimmer {
     static final long CHECK_INTERVAL = Timing.fromMillis(10_000);

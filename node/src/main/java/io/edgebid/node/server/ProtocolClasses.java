@@ -8,7 +8,11 @@ import java.util.Collections;
 import java.util.jar.JarEntry;
 import java.util.jar.JarFile;
 
-/** The classes of the protocol's jar, some of which a leader would otherwise load in the middle of a burst. */
+/**
+ * The classes of the protocol's jar, some of which a leader would otherwise load in the middle of a burst. Initializing
+ * them lets C2 compile from an AOT cache's profiles. Without a cache it only slows the start, so it is off unless {@code
+ * edgebid.initializeClasses} is set (journal/server-jvm.md).
+ */
 final class ProtocolClasses {
     private static final String CLASS_SUFFIX = ".class";
 
