@@ -45,6 +45,7 @@ final class PlacementStatuses {
                             ready ? PlacementPhase.PLACEMENT_PHASE_READY : PlacementPhase.PLACEMENT_PHASE_STARTED)
                     .setFencingToken(FencingToken.of(reservation.getEpoch(), reservation.getStartCount()))
                     .setEndpoint(progress.getEndpoint())
+                    .setFirstStateBytes(progress.getFirstStateBytes())
                     .addAllDeviceIds(reservation.getDeviceIdsList())
                     .setCheckpoint(Checkpoints.clearState(progress.getCheckpoint().toBuilder())
                             .clearVersions());

@@ -97,6 +97,7 @@ final class Relocator {
                         selector.getRestores().getRestoreMs(running)));
         if (executions.mayProduceResults(running)
                 && (running.getCheckpoint().hasStored()
+                        || isFirstStatePending(running)
                         || selector.getRestores().estimateReadiness(hold).preparationRequired())) {
             Relocation relocation = new Relocation(
                     cause, cutoverNanos, Precopy.start(context.generateId(), SavedState.of(running.getCheckpoint())));
@@ -132,7 +133,7 @@ final class Relocator {
             relocation.precopy = relocation.precopy.handleRestore(
                     status.getCatchUpRequired(), /* rttNanos= */ 0, context::generateId, context.getNowNanos());
             if (relocation.precopy.finished()) {
-                cutOver(running);
+                finishPrecopy(running, relocation);
             } else {
                 requestCheckpoint(running, relocation);
             }
@@ -150,6 +151,8 @@ final class Relocator {
                 abandonMove(running);
             } else if (!executions.mayProduceResults(running) || context.getNowNanos() >= relocation.cutoverNanos) {
                 cutOver(running);
+            } else if (relocation.precopy.finished()) {
+                finishPrecopy(running, relocation);
             } else if (relocation.precopy.checkpointRequestId() != 0
                     && context.getAge(relocation.requestNanos) >= Timing.REPLY_TIMEOUT) {
                 requestCheckpoint(running, relocation);
@@ -172,11 +175,29 @@ final class Relocator {
             relocation.precopy =
                     relocation.precopy.handleCheckpoint(SavedState.of(stored.getCheckpoint()), context::generateId);
             if (relocation.precopy.finished()) {
-                cutOver(stored);
+                finishPrecopy(stored, relocation);
             } else {
                 preparations.prepareTask(stored, requireNonNull(holds.findHold(stored)), relocation.precopy.revision());
             }
         });
+    }
+
+    /** A task's first large state may be stored only during the preparation, which then starts again. */
+    private void finishPrecopy(Reservation running, Relocation relocation) {
+        SavedState state = SavedState.of(running.getCheckpoint());
+        if (state.stored() && !relocation.precopy.sentState().stored()) {
+            relocation.precopy = Precopy.start(context.generateId(), state);
+            preparations.prepareTask(running, requireNonNull(holds.findHold(running)), relocation.precopy.revision());
+        } else if (!isFirstStatePending(running)) {
+            cutOver(running);
+        }
+    }
+
+    private boolean isFirstStatePending(Reservation running) {
+        ExecutionProgress progress = executions.findProgress(running);
+        return progress != null
+                && progress.status().getFirstStateBytes() > 0
+                && !running.getCheckpoint().hasStored();
     }
 
     private void cutOver(Reservation running) {

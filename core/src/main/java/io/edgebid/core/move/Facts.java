@@ -34,6 +34,9 @@ public interface Facts {
 
     SavedState getSavedState();
 
+    /** Returns whether the task has a large state that no ledger names yet, so that no winner can copy it. */
+    boolean isFirstStatePending();
+
     /** Returns whether the site is known to be unable to take a {@linkplain SavedState#stored stored} state. */
     boolean lacksStateStore(String site);
 

@@ -401,6 +401,7 @@ public final class TaskReconciler {
         } else if (preparable
                 && (award.readiness().preparationRequired()
                         || facts.getSavedState().stored()
+                        || facts.isFirstStatePending()
                         || mustPrepare(won, winner))) {
             cutoverNanos = deadlineNanos;
             minCutoverNanos = Cutovers.isSlow(maxReadyNanos)
@@ -561,7 +562,7 @@ public final class TaskReconciler {
             precopy = Precopy.start(
                     facts.getFreshId(), state.large() && !winner.hasReached(Phase.COMMITTED) ? SavedState.NONE : state);
         }
-        if (precopy.finished()) {
+        if (precopy.finished() && poll(!facts.isFirstStatePending())) {
             startCutover(winner, Stage.CUTOVER);
         } else if (hasReached(cutoverNanos + Timing.computeTickDelay(cutoverNanos))
                 && poll(!facts.isSilent(winner.getSite()))) {

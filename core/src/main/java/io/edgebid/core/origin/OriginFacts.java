@@ -65,6 +65,11 @@ record OriginFacts(
     }
 
     @Override
+    public boolean isFirstStatePending() {
+        return row.getPlacement().getFirstStateBytes() > 0 && !getSavedState().stored();
+    }
+
+    @Override
     public boolean lacksStateStore(String site) {
         return context.isLocal(site)
                 ? !workers.hasStateStores()

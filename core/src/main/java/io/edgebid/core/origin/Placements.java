@@ -134,7 +134,15 @@ public final class Placements {
         return findLatestCheckpoint(context.getLedger(), context.getSiteId(), task);
     }
 
-    /** The same for any replica of the ledger of {@code origin}. */
+    /** Returns the size of the task's state in the state store, also before a ledger names it, or 0. */
+    static long findStoredBytes(LeaderContext context, TaskRecord task) {
+        Checkpoint latest = findLatestCheckpoint(context, task);
+        return latest.hasStored()
+                ? latest.getStored().getState().getSizeBytes()
+                : task.getPlacement().getFirstStateBytes();
+    }
+
+    /** As {@link #findLatestCheckpoint(LeaderContext, TaskRecord)}, for any replica of the ledger of {@code origin}. */
     public static Checkpoint findLatestCheckpoint(Ledger ledger, String origin, TaskRecord task) {
         Reservation local = origin.equals(task.getPlacement().getSite())
                 ? ledger.getReservations().findByHoldId(task.getPlacement().getHoldId())

@@ -120,6 +120,7 @@ final class ReportedStatus {
                 || (!awaitingExecution && status.getFencingToken() < placement.getFencingToken())
                 || (awaitingExecution == placement.getAwaitingExecution()
                         && ready == placement.getReady()
+                        && status.getFirstStateBytes() == placement.getFirstStateBytes()
                         && status.getNotReadyReason().equals(placement.getNotReadyReason())
                         && placement.getUnreachableSinceUnixMillis() == 0)) {
             return placement;
@@ -127,6 +128,7 @@ final class ReportedStatus {
         return placement.toBuilder()
                 .setAwaitingExecution(awaitingExecution)
                 .setReady(ready)
+                .setFirstStateBytes(status.getFirstStateBytes())
                 .setNotReadyReason(status.getNotReadyReason())
                 .clearUnreachableSinceUnixMillis()
                 .build();

@@ -22,7 +22,6 @@ import io.edgebid.core.negotiation.NegotiationResult;
 import io.edgebid.core.negotiation.Refusals;
 import io.edgebid.core.proto.Announcement;
 import io.edgebid.core.proto.CandidateView;
-import io.edgebid.core.proto.Checkpoint;
 import io.edgebid.core.proto.DeclineReason;
 import io.edgebid.core.proto.FailureHistory;
 import io.edgebid.core.proto.FailureLocation;
@@ -301,17 +300,16 @@ public final class SiteFinder {
     private void award(SiteSearch open, Allocation.Id id, int machine, double rttMs, Readiness readiness) {
         TaskRecord row = getRow(open);
         String source = row.getPlacement().getSite();
-        Checkpoint leaving = row.hasPlacement() && !source.equals(id.site())
-                ? Placements.findLatestCheckpoint(context, row)
-                : Checkpoint.getDefaultInstance();
+        long leavingBytes =
+                row.hasPlacement() && !source.equals(id.site()) ? Placements.findStoredBytes(context, row) : 0;
         open.onResult.accept(new Input.Awarded(
                 id,
                 machine,
                 rttMs,
-                transfers.includeTransfer(readiness, source, leaving, searchCount),
+                transfers.includeTransfer(readiness, source, leavingBytes, rttMs, searchCount),
                 open.result == null ? 0 : open.result.roundCount()));
         if (getRow(open).hasPreparation()) {
-            transfers.addTransfer(source, row.getSpec().getId(), leaving);
+            transfers.addTransfer(source, row.getSpec().getId(), leavingBytes);
         }
         Request request = open.search.request();
         if (request != null

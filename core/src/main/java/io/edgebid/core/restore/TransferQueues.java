@@ -1,12 +1,14 @@
 package io.edgebid.core.restore;
 
 import io.edgebid.core.leader.LeaderContext;
+import io.edgebid.core.model.Checkpoints;
 import io.edgebid.core.model.Cutovers;
 import io.edgebid.core.model.Readiness;
 import io.edgebid.core.model.Site;
 import io.edgebid.core.model.Timing;
 import io.edgebid.core.proto.Checkpoint;
 import io.edgebid.core.proto.TaskRecord;
+import io.edgebid.core.state.CongestionWindow;
 import java.util.HashMap;
 import java.util.Map;
 
@@ -30,31 +32,34 @@ public final class TransferQueues {
 
     /** Returns how long the state of {@code checkpoint} takes to leave {@code site} alone, at its declared uplink. */
     public static long estimateTransferNanos(Site site, Checkpoint checkpoint) {
-        return computeSendNanos(site, getSizeBytes(checkpoint));
+        return computeSendNanos(site, checkpoint.getStored().getState().getSizeBytes());
     }
 
     /**
-     * Adds the transfer from {@code site} to a winner's {@code readiness}, if the state is in the state store.
+     * Adds the transfer of a stored state from {@code site} to a winner's {@code readiness}. Its bound also holds for a
+     * machine that is so short of processor time that it sends only two chunks in each round trip.
      *
      * @param searchCount of the moves that are being negotiated, whose states may overtake this one
      */
-    public Readiness includeTransfer(Readiness readiness, String site, Checkpoint checkpoint, int searchCount) {
-        if (!checkpoint.hasStored() || !context.getDirectory().containsSite(site)) {
+    public Readiness includeTransfer(Readiness readiness, String site, long sizeBytes, double rttMs, int searchCount) {
+        if (sizeBytes == 0 || !context.getDirectory().containsSite(site)) {
             return readiness;
         }
         Site source = context.getDirectory().getSite(site);
-        long queuedBytes = getPrunedQueue(site).totalBytes + getSizeBytes(checkpoint);
-        return readiness.withTransfer(
-                computeSendNanos(source, queuedBytes),
-                MAX_SLOWDOWN * computeSendNanos(source, queuedBytes + searchCount * getSizeBytes(checkpoint)));
+        long queuedBytes = getPrunedQueue(site).totalBytes + sizeBytes;
+        long congestedNanos = MAX_SLOWDOWN * computeSendNanos(source, queuedBytes + searchCount * sizeBytes);
+        long starvedNanos = sizeBytes
+                / (2 * Checkpoints.MAX_INLINE_BYTES)
+                * (Timing.fromMillis(rttMs) + CongestionWindow.TARGET_DELAY);
+        return readiness.withTransfer(computeSendNanos(source, queuedBytes), Math.max(congestedNanos, starvedNanos));
     }
 
     /** Queues the state of a task until it has no handover from {@code site}. */
-    public void addTransfer(String site, String taskId, Checkpoint checkpoint) {
-        if (checkpoint.hasStored()) {
+    public void addTransfer(String site, String taskId, long sizeBytes) {
+        if (sizeBytes > 0) {
             Queue queue = getPrunedQueue(site);
-            Long replacedBytes = queue.sizeBytesByTaskId.put(taskId, getSizeBytes(checkpoint));
-            queue.totalBytes += getSizeBytes(checkpoint) - (replacedBytes == null ? 0 : replacedBytes);
+            Long replacedBytes = queue.sizeBytesByTaskId.put(taskId, sizeBytes);
+            queue.totalBytes += sizeBytes - (replacedBytes == null ? 0 : replacedBytes);
         }
     }
 
@@ -73,10 +78,6 @@ public final class TransferQueues {
                     .sum();
         }
         return queue;
-    }
-
-    private static long getSizeBytes(Checkpoint checkpoint) {
-        return checkpoint.getStored().getState().getSizeBytes();
     }
 
     /** A megabit a second is a bit a microsecond. */

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class CongestionWindow<P> {
     /** The queueing delay that state may cause, or a quarter of the round trip if that is more. */
-    private static final long TARGET_DELAY = Timing.fromMillis(10);
+    public static final long TARGET_DELAY = Timing.fromMillis(10);
 
     /** The window after an idle period, in frames. It leaves at once, so the narrowest link must queue it. */
     private static final int INITIAL_FRAME_COUNT = 3;
@@ -62,6 +62,8 @@ public final class CongestionWindow<P> {
 
         long baseRttNanos = Long.MAX_VALUE;
         long previousRttNanos = Long.MAX_VALUE;
+        /** Since when each round trip has been above its target. */
+        long delayedNanos = Long.MAX_VALUE;
         /** The shortest round trips since the latest probe, and between the two before it. */
         final long[] minimaNanos = {Long.MAX_VALUE, Long.MAX_VALUE};
     }
@@ -199,20 +201,21 @@ public final class CongestionWindow<P> {
         if (acknowledgedBytes > 0 && sentNanos >= drainedNanos) {
             queueDelayNanos = filteredRttNanos - path.baseRttNanos;
             queueNanos = nowNanos;
-            adjustWindow(urgency, path.baseRttNanos, filteredRttNanos, acknowledgedBytes, limitedBytes, queueEmpty);
+            long targetRttNanos =
+                    path.baseRttNanos + Math.max(TARGET_DELAY, path.baseRttNanos >> 2) / urgency.delayDivisor;
+            double gain = (double) targetRttNanos / Math.max(1, filteredRttNanos) - 1;
+            path.delayedNanos = gain < 0 ? Math.min(path.delayedNanos, nowNanos) : Long.MAX_VALUE;
+            // A pause of either machine delays the frames that were in flight. Only a queue delays the later ones too.
+            if (gain >= 0 || sentNanos >= path.delayedNanos) {
+                adjustWindow(urgency, gain, acknowledgedBytes, limitedBytes, queueEmpty);
+            }
         }
     }
 
-    /** Over one round trip, the window is multiplied by (target round trip / measured one), and gains the urgency's frames. */
+    /** Over one round trip, the window is multiplied by 1 + {@code measuredGain}, and gains the urgency's frames. */
     private void adjustWindow(
-            Urgency urgency,
-            long baseRttNanos,
-            long rttNanos,
-            long acknowledgedBytes,
-            long limitedBytes,
-            boolean queueEmpty) {
-        long targetRttNanos = baseRttNanos + Math.max(TARGET_DELAY, baseRttNanos >> 2) / urgency.delayDivisor;
-        double gain = (double) targetRttNanos / Math.max(1, rttNanos) - 1;
+            Urgency urgency, double measuredGain, long acknowledgedBytes, long limitedBytes, boolean queueEmpty) {
+        double gain = measuredGain;
         if (gain < 0) {
             slowStartLimitBytes = 0;
             congested = true;

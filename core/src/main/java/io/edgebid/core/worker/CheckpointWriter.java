@@ -87,6 +87,10 @@ final class CheckpointWriter {
         return saver != null && saver.isInUse();
     }
 
+    long getLateFirstStateBytes() {
+        return saver == null ? 0 : saver.getLateFirstStateBytes();
+    }
+
     boolean hasUnreportedPointer() {
         return saver != null && !Objects.equals(saver.findPointer(), reportedPointer);
     }

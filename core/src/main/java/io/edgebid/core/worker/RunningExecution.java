@@ -69,6 +69,8 @@ final class RunningExecution {
     /** The progress that {@link #revision} stands for. */
     private TaskExecutor.Progress revisedProgress;
 
+    private long revisedFirstStateBytes;
+
     RunningExecution(
             Assignment assignment,
             TaskExecutor.Execution execution,
@@ -273,6 +275,7 @@ final class RunningExecution {
         TaskExecutor.Progress progress = getProgress();
         if (isNewRevision(progress)) {
             revisedProgress = progress;
+            revisedFirstStateBytes = checkpoints.getLateFirstStateBytes();
             revision++;
         }
         ExecutionStatus status = createStatus(progress, revision)
@@ -281,6 +284,7 @@ final class RunningExecution {
                 .setCheckpointRequestId(withState ? answeredRequestId : 0)
                 .setEndpoint(progress.endpoint())
                 .setRestoreMs(execution.getRestoreMs())
+                .setFirstStateBytes(revisedFirstStateBytes)
                 .setCompleted(hasCompleted())
                 .setNotReadyReason(progress.notReadyReason())
                 .build();
@@ -412,6 +416,7 @@ final class RunningExecution {
 
     private boolean isNewRevision(TaskExecutor.Progress progress) {
         return progress.phase() != revisedProgress.phase()
+                || checkpoints.getLateFirstStateBytes() != revisedFirstStateBytes
                 || !progress.endpoint().equals(revisedProgress.endpoint())
                 || !progress.notReadyReason().equals(revisedProgress.notReadyReason())
                 || !progress.checkpointError().equals(revisedProgress.checkpointError());

@@ -94,6 +94,11 @@ final class StateSaver {
     /** See {@code StoredState.small_state}. */
     private ByteString smallState = ByteString.EMPTY;
 
+    /** When the task's first large state was queued, unless an earlier execution had one. */
+    private long firstSaveNanos = Long.MAX_VALUE;
+
+    private long firstStateBytes;
+    private boolean firstStateLate;
     private boolean planned;
     private boolean announcesFiles;
     private boolean ending;
@@ -143,6 +148,12 @@ final class StateSaver {
                         || (!saves.isEmpty() && nowNanos - saves.getFirst().queuedNanos() > Timing.READINESS_TIMEOUT));
     }
 
+    /** See {@code ExecutionStatus.first_state_bytes}. */
+    long getLateFirstStateBytes() {
+        firstStateLate |= published == null && states.getNowNanos() - Timing.TICK_INTERVAL / 2 > firstSaveNanos;
+        return firstStateLate && saveError.isEmpty() ? firstStateBytes : 0;
+    }
+
     boolean hasEnded() {
         return ended;
     }
@@ -163,12 +174,14 @@ final class StateSaver {
 
     void saveBytes(ByteString state, boolean isFinal) {
         memoryFile = new MemoryStateFile(state);
+        recordFirstState(state.size());
         addSave(memoryFile, null, isFinal, () -> {});
     }
 
     void saveFile(TaskExecutor.AnnouncedState announced) {
         announcesFiles = true;
         memoryFile = null;
+        recordFirstState(announced.sizeBytes());
         addSave(announced.file(), announced.changedRanges(), /* isFinal= */ false, announced.onSaved());
     }
 
@@ -300,6 +313,13 @@ final class StateSaver {
         publishStates();
         if (!Objects.equals(previous, published)) {
             onPublished.accept(states.getNowNanos());
+        }
+    }
+
+    private void recordFirstState(long sizeBytes) {
+        if (key == null) {
+            firstSaveNanos = states.getNowNanos();
+            firstStateBytes = Math.min(sizeBytes, StateStore.MAX_STATE_BYTES);
         }
     }
 

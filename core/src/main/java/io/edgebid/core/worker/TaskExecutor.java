@@ -180,7 +180,8 @@ public interface TaskExecutor {
      *
      * @param changedRanges covers each difference from the previous or the initial state. Null if they are unknown
      */
-    record AnnouncedState(StateFile file, @Nullable List<ByteRange> changedRanges, Runnable onSaved) {}
+    record AnnouncedState(
+            StateFile file, long sizeBytes, @Nullable List<ByteRange> changedRanges, Runnable onSaved) {}
 
     /**
      * What an execution has reported so far. Each text is empty if it does not apply.

@@ -544,6 +544,11 @@ class TaskReconcilerTest {
         }
 
         @Override
+        public boolean isFirstStatePending() {
+            return false;
+        }
+
+        @Override
         public boolean lacksStateStore(String site) {
             return !site.equals(ORIGIN);
         }

@@ -34,6 +34,9 @@ class CongestionWindowTest {
     private double linkMbps;
     private double rttMillis;
     private double jitterMillis;
+    /** The senders stop for this long in every 100 ms. */
+    private double pauseMillis;
+
     private long nowNanos;
     private long linkFreeNanos;
 
@@ -92,6 +95,17 @@ class CongestionWindowTest {
         assertThat(runSeconds(1)).isGreaterThan(0.6);
     }
 
+    /** As on a host that loses a third of its time to its hypervisor, which no timestamp shows. */
+    @Test
+    void frequentPausesAreNotTakenForAQueue() {
+        urgency = Urgency.BACKGROUND;
+        startLink(1000, 30, 0, 1);
+        pauseMillis = 30;
+        runSeconds(5);
+
+        assertThat(runSeconds(10)).isGreaterThan(0.2);
+    }
+
     @Test
     void backgroundSenderKeepsAShorterQueue() {
         urgency = Urgency.BACKGROUND;
@@ -145,6 +159,7 @@ class CongestionWindowTest {
         for (long endNanos = nowNanos + Timing.fromSeconds(seconds); nowNanos < endNanos; frameCount++) {
             Acknowledgement next = acknowledgements.remove();
             nowNanos = Math.max(nowNanos, next.arrivalNanos());
+            nowNanos += Math.max(0, Timing.fromMillis(pauseMillis) - nowNanos % Timing.fromMillis(100));
             windows.get(next.senderIndex())
                     .recordAcknowledgement(PEER, next.sentNanos(), nowNanos - next.sentNanos(), nowNanos);
             acknowledgedBytes[next.senderIndex()] += FRAME_BYTES;

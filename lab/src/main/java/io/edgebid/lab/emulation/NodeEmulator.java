@@ -41,8 +41,9 @@ public final class NodeEmulator implements EmulatedDisk.Environment {
         this.clock = clock;
     }
 
-    public LinkInterceptor createInterceptor(EventLoop loop) {
-        return new LinkEmulator(id, loop, files, singleHost);
+    /** A shared clock would hide the real link's queue, which the state store must see. */
+    public LinkInterceptor createInterceptor(EventLoop loop, boolean forStates) {
+        return new LinkEmulator(id, loop, files, singleHost && !forStates);
     }
 
     public Disk wrapDisk(Disk disk) {

@@ -104,8 +104,8 @@ public final class BenchmarkPlugin implements NodePlugin {
     }
 
     @Override
-    public LinkInterceptor createInterceptor(EventLoop networkLoop) {
-        return emulator == null ? LinkInterceptor.NONE : emulator.createInterceptor(networkLoop);
+    public LinkInterceptor createInterceptor(EventLoop networkLoop, boolean forStates) {
+        return emulator == null ? LinkInterceptor.NONE : emulator.createInterceptor(networkLoop, forStates);
     }
 
     @Override

@@ -299,7 +299,8 @@ public final class SimulatedNode {
         long arrivalNanos = process.loop.nanoTime();
         process.loop.dispatch(() -> {
             if (transmission.frame().hasStateTransfer()) {
-                storeLoop.runTask(() -> node.receiveStateFrame(transmission.sender(), transmission.frame()));
+                storeLoop.runTask(
+                        () -> node.receiveStateFrame(transmission.sender(), transmission.frame(), arrivalNanos));
             } else {
                 node.receive(transmission.sender(), transmission.frame(), arrivalNanos);
             }

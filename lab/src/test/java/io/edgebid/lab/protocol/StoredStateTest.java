@@ -9,6 +9,8 @@ import io.edgebid.core.model.Checkpoints;
 import io.edgebid.core.model.Directory;
 import io.edgebid.core.model.Site;
 import io.edgebid.core.model.SitePolicy;
+import io.edgebid.core.model.Timing;
+import io.edgebid.core.proto.DrainRequest;
 import io.edgebid.core.proto.RefusalReason;
 import io.edgebid.core.proto.SiteMessage;
 import io.edgebid.core.proto.TaskSpec;
@@ -94,6 +96,43 @@ class StoredStateTest extends AbstractCheckpointTest {
         awaitNextExecution(() -> city.offloadTask(ORIGIN, TASK), 3000);
 
         assertThat(countStateBytes(finalChunks)).isBetween(1L, 1L << 15);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void moveWaitsForAFirstStateThatHasNoSecondCopyYet(boolean drains) {
+        startCity(CityFixture.builder().addSite(ORIGIN, 3, 4).addSite(HOST, 3, 4));
+        // The model is then loaded on every machine, so only the state needs a preparation.
+        for (int machine = 0; machine < 3; machine++) {
+            assertPlaced(city.submitPinnedTask(HOST, createDeclaredTask("b" + machine, 99, 1), machine), HOST);
+            assertPlaced(city.submitPinnedTask(ORIGIN, createDeclaredTask("a" + machine, 99, 1), machine), ORIGIN);
+        }
+        city.advanceMillis(3000);
+        FrameCapture firstCopies = city.interceptFrames(sent -> sent.isLocal() && isChunk(sent));
+        assertPlaced(city.submitTask(ORIGIN, createDeclaredTask(TASK, 8 << 20, 1000)), ORIGIN);
+        var _ = firstCopies.awaitFrame();
+        city.advanceMillis(250);
+        FrameCapture finalChunks = city.recordFrames(
+                sent -> sent.frame().getStateTransfer().getChunks().getState().getIsFinal());
+
+        awaitNextExecution(
+                () -> {
+                    if (drains) {
+                        int machine = city.getTask(ORIGIN, TASK).getMachine();
+                        city.sendDrainRequest(
+                                ORIGIN,
+                                DrainRequest.newBuilder().setMachine(machine).setDraining(true));
+                    } else {
+                        assertThat(city.offloadTask(ORIGIN, TASK).getCutoverNanos())
+                                .isGreaterThan(Timing.fromSeconds(20));
+                    }
+                    city.advanceMillis(300);
+                    assertThat(city.getTask(ORIGIN, TASK).getReady()).isTrue();
+                    firstCopies.stopCapture();
+                },
+                8000);
+
+        assertThat(countStateBytes(finalChunks)).isBetween(1L, 1L << 17);
     }
 
     @Test

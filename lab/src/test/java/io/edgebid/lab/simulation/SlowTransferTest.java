@@ -31,7 +31,7 @@ class SlowTransferTest {
     @ParameterizedTest
     @ValueSource(ints = {20, 1000})
     void offloadsWorkUntilTheirStateHasArrivedWhateverTheDeclaredUplink(int uplinkMbps) throws IOException {
-        Report report = simulateCity(uplinkMbps, formatTaskLines("""
+        Report report = simulateCity(uplinkMbps, formatLines(TASK_COUNT, """
                 {"at_ms": 0, "op": "offload", "task": "task-%d", "site": "a"}
                 """));
 
@@ -52,20 +52,25 @@ class SlowTransferTest {
         assertThat(report.sourceReleaseMs().total().max()).isLessThan(10_000);
     }
 
-    /** Also checks every promise. */
     private Report simulateCity(int uplinkMbps, String requests) throws IOException {
-        Files.writeString(directory.resolve("city.json"), """
+        String city = """
                 {"sites": [
                   {"id": "a", "uplink_mbps": %d, "bandwidth_mbps": 20,
                    "machines": [{"count": 3, "accelerator_slots": 16, "memory_mib": 9000}]},
                   {"id": "b", "uplink_mbps": 1000, "machines": [{"count": 3, "accelerator_slots": 64, "memory_mib": 9000}]}],
                  "links": [{"from": "a", "to": "b", "rtt_ms": 10}]}
-                """.formatted(uplinkMbps));
-        Files.writeString(directory.resolve("workload.jsonl"), formatTaskLines("""
+                """.formatted(uplinkMbps);
+        return simulateScenario(directory, city, formatLines(TASK_COUNT, """
                 {"op": "submit", "task": "task-%d", "site": "a", "kind": "camera", "model": "m", "accelerator_slots": 1, \
                 "memory_mib": 100, "uplink_mbps": 0, "latency_limit_ms": 150, "duration_s": 900, "state_bytes": 1048576, \
                 "changed_bytes_per_s": 2000}
                 """) + requests);
+    }
+
+    /** Also checks every promise. */
+    static Report simulateScenario(Path directory, String city, String workload) throws IOException {
+        Files.writeString(directory.resolve("city.json"), city);
+        Files.writeString(directory.resolve("workload.jsonl"), workload);
         RunIndex run = new RunIndex(SimulatedReplay.simulateScenario(
                 Scenario.read(directory),
                 new ReplayTiming(10, 60),
@@ -75,7 +80,7 @@ class SlowTransferTest {
         return Reporter.createReport(run.getRecord());
     }
 
-    private static String formatTaskLines(String template) {
-        return IntStream.range(0, TASK_COUNT).mapToObj(template::formatted).collect(Collectors.joining());
+    static String formatLines(int count, String template) {
+        return IntStream.range(0, count).mapToObj(template::formatted).collect(Collectors.joining());
     }
 }

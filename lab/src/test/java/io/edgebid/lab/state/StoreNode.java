@@ -82,7 +82,7 @@ final class StoreNode {
     void receiveFrame(NodeId sender, StateTransfer transfer) {
         process.runTask(() -> {
             city.stepListener.accept(this);
-            store.handleTransfer(sender, transfer);
+            store.handleTransfer(sender, transfer, process.nanoTime());
         });
     }
 

@@ -104,7 +104,8 @@ final class SimulatedExecution implements Execution {
             return null;
         }
         announced = false;
-        AnnouncedState state = new AnnouncedState(fileState.createCopy(), changedRanges, () -> {});
+        AnnouncedState state =
+                new AnnouncedState(fileState.createCopy(), fileState.getLength(), changedRanges, () -> {});
         changedRanges = new ArrayList<>();
         return state;
     }

@@ -211,10 +211,10 @@ public final class Node implements NodeService, PausableNode, FrameReceiver {
     }
 
     /** Takes a frame of the state store's network, on that store's loop. */
-    public void receiveStateFrame(NodeId sender, Frame frame) {
+    public void receiveStateFrame(NodeId sender, Frame frame, long arrivalNanos) {
         if (stateService != null && frame.hasStateTransfer() && !sender.equals(settings.id())) {
             if (filter.isValidTransfer(frame)) {
-                stateService.handleTransfer(sender, frame.getStateTransfer());
+                stateService.handleTransfer(sender, frame.getStateTransfer(), arrivalNanos);
             } else {
                 // Reports it like any other invalid frame.
                 loop.execute(() -> filter.filterFrame(sender, frame));

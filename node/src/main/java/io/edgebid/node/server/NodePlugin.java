@@ -54,7 +54,7 @@ public interface NodePlugin {
     }
 
     /** {@code networkLoop} is that of the network that uses the result, as for {@link #wrapNetwork}. */
-    default LinkInterceptor createInterceptor(EventLoop networkLoop) throws IOException {
+    default LinkInterceptor createInterceptor(EventLoop networkLoop, boolean forStates) throws IOException {
         return LinkInterceptor.NONE;
     }
 

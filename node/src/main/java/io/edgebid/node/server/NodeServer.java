@@ -109,7 +109,7 @@ public final class NodeServer {
                 config.peers(),
                 loop,
                 loaded.tls(),
-                plugin.createInterceptor(loop),
+                plugin.createInterceptor(loop, /* forStates= */ false),
                 new RateLimitedLog(loop, LOG::warn));
         transport.acceptAppendedNodes(config.settings().directory());
         Channel peerListener = transport.bindListener(config.peerListenAddress(), (_, _, _) -> {});
@@ -285,10 +285,10 @@ public final class NodeServer {
     private StatePlatform createStatePlatform() throws IOException {
         Network network = transport.createStateNetwork(
                 stateLoop,
-                plugin.createInterceptor(stateLoop),
+                plugin.createInterceptor(stateLoop, /* forStates= */ true),
                 new RateLimitedLog(stateLoop, LOG::warn),
                 MAX_STATE_PEER_COUNT,
-                (sender, frame, _) -> node.receiveStateFrame(sender, frame));
+                (sender, frame, arrivalNanos) -> node.receiveStateFrame(sender, frame, arrivalNanos));
         stateLoop.execute(this::labelLogLines);
         return new StatePlatform(
                 stateLoop,

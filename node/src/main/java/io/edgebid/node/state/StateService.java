@@ -19,6 +19,7 @@ import io.edgebid.core.state.StateStatus;
 import io.edgebid.core.state.StateStore;
 import io.edgebid.node.platform.Disk;
 import io.edgebid.node.platform.EventLoop;
+import io.edgebid.node.platform.FrameReceiver;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.HashMap;
@@ -65,6 +66,7 @@ public final class StateService implements StateStore {
     private final Disk disk;
     private final FrameSender network;
     private final ChunkBatch batch;
+    private final WaitMeter waits;
     private final UploadScheduler inSiteScheduler;
     private final UploadScheduler crossSiteScheduler;
     private final Map<StateKey, TaskStates> tasks = new LinkedHashMap<>();
@@ -90,6 +92,7 @@ public final class StateService implements StateStore {
         this.disk = disk;
         this.network = network;
         this.batch = new ChunkBatch(settings.format());
+        this.waits = new WaitMeter(loop);
         this.inSiteScheduler = new UploadScheduler(loop, network, batch, UploadScheduler.LOCAL_FRAME_BYTES);
         this.crossSiteScheduler = new UploadScheduler(loop, network, batch, UploadScheduler.UPLINK_FRAME_BYTES);
     }
@@ -215,8 +218,8 @@ public final class StateService implements StateStore {
         return context == null ? 0 : context.chunks().getUsedBytes();
     }
 
-    /** Handles a frame from {@code sender}, whose identity the network has authenticated. Called on the store's loop. */
-    public void handleTransfer(NodeId sender, StateTransfer transfer) {
+    /** Handles a frame as a {@link FrameReceiver} does. Called on the store's loop. */
+    public void handleTransfer(NodeId sender, StateTransfer transfer, long arrivalNanos) {
         StoreContext opened = context;
         if (opened == null) {
             return;
@@ -224,15 +227,18 @@ public final class StateService implements StateStore {
         TaskStates task = tasks.get(transfer.getKey());
         switch (transfer.getBodyCase()) {
             case QUERY, CHUNKS -> {
+                long waitNanos = waits.measureWaitNanos(arrivalNanos);
                 TaskStates receiver = getTask(transfer.getKey());
                 receiver.recordSource(sender);
                 StatePosition.Builder position = transfer.hasChunks()
                         ? receiver.handleChunks(sender, transfer.getChunks())
                         : receiver.handleQuery(transfer.getQuery());
-                opened.sendTransfer(sender, transfer.toBuilder().setPosition(position));
+                opened.sendTransfer(
+                        sender, transfer.toBuilder().setPosition(position).setWaitNanos(waitNanos));
             }
             case POSITION -> {
-                Upload answered = getScheduler(sender).handleReply(sender, transfer.getSentNanos());
+                long waitNanos = waits.measureWaitNanos(arrivalNanos) + Timing.subtractDrift(transfer.getWaitNanos());
+                Upload answered = getScheduler(sender).handleReply(sender, transfer.getSentNanos(), waitNanos);
                 if (task != null) {
                     task.handlePosition(sender, transfer.getPosition(), transfer.getSentNanos(), answered);
                 }

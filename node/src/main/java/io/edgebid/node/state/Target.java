@@ -225,8 +225,11 @@ final class Target {
         } else if (cutover != null && (newest == null || !newest.state.getIsFinal())) {
             reviewCutover(cutover, newest);
         } else {
-            // Only a move needs the size, which takes a pass over the manifest.
-            enqueueIf(isBehind(newest) && isUploadDue(newest), winner ? measureUnsentBytes(newest) : 0, newest);
+            // A periodic copy does not need the size, which takes a pass over the manifest.
+            enqueueIf(
+                    isBehind(newest) && isUploadDue(newest),
+                    winner || !position.hasReceived() ? measureUnsentBytes(newest) : 0,
+                    newest);
         }
     }
 
@@ -277,8 +280,8 @@ final class Target {
         task.requestTick();
         if (isAwaited()) {
             scheduler.enqueue(this, UploadScheduler.Priority.FINAL, unsentBytes);
-        } else if (winner || isFinal(newest)) {
-            // A stop is reported only once another node has its state.
+        } else if (winner || isFinal(newest) || (!position.hasReceived() && task.isInSite(node))) {
+            // A ledger names a first state, or a stop, only once another node has it.
             scheduler.enqueue(this, UploadScheduler.Priority.MOVE, unsentBytes);
         } else {
             scheduler.enqueue(this, UploadScheduler.Priority.PERIODIC, unsentBytes);

@@ -57,6 +57,10 @@ final class TaskStates {
         return key;
     }
 
+    boolean isInSite(NodeId node) {
+        return node.site().equals(context.self().site());
+    }
+
     FileCopies getCopies() {
         return copies;
     }

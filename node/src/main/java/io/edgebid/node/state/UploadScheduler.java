@@ -161,16 +161,18 @@ final class UploadScheduler {
     /**
      * Takes the reply to the frame that was sent at {@code sentNanos}. Frames arrive in order, so each earlier one that
      * has had no reply is lost. Returns that frame's upload, if it had chunks.
+     *
+     * @param waitNanos the part of the round trip that either node waited for a processor
      */
     @Nullable
-    Upload handleReply(NodeId node, long sentNanos) {
+    Upload handleReply(NodeId node, long sentNanos, long waitNanos) {
         // A later reading is of an earlier process's clock.
         if (sentNanos <= 0 || sentNanos > lastSentNanos) {
             return null;
         }
         long nowNanos = loop.nanoTime();
         unansweredNanosByNode.remove(node);
-        window.recordAcknowledgement(node, sentNanos, Math.max(0, nowNanos - sentNanos), nowNanos);
+        window.recordAcknowledgement(node, sentNanos, Math.max(0, nowNanos - sentNanos - waitNanos), nowNanos);
         requestRun();
         Peer peer = peers.get(node);
         if (peer == null) {

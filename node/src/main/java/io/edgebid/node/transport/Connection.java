@@ -218,7 +218,7 @@ final class Connection extends ChannelInboundHandlerAdapter implements TlsStream
         PeerLink peer = authorizePeer();
         if (peer != null) {
             authenticatedPeer = peer;
-            if (!peer.isInSite() && !peer.isForBlobs() && !transport.isForStates() && !transport.hasSharedClock()) {
+            if ((transport.isForStates() || !peer.isInSite()) && !peer.isForBlobs() && !transport.hasSharedClock()) {
                 arrivalClock.enableTimestamps(channel);
             }
             transport.onHandshakeEnded(this);

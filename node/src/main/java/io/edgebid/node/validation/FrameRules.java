@@ -35,6 +35,7 @@ import io.edgebid.core.proto.StateRefusal;
 import io.edgebid.core.proto.StopReason;
 import io.edgebid.core.proto.TaskKind;
 import io.edgebid.core.proto.TaskState;
+import io.edgebid.core.state.StateStore;
 import io.edgebid.node.blob.Chunks;
 import java.util.List;
 import java.util.Map;
@@ -105,6 +106,8 @@ final class FrameRules {
             entry(".restore_ms", new Range(0, 1_000L * ApiLimits.MAX_PREPARATION_S, true)),
             entry("extension_nanos", new Range(0, Timing.RETENTION)),
             entry(".turn_timeout_nanos", new Range(0, Cutovers.MAX_PREPARATION, true)),
+            entry("StateTransfer.wait_nanos", new Range(0, Timing.RETENTION)),
+            entry(".first_state_bytes", new Range(0, StateStore.MAX_STATE_BYTES, true)),
             entry(".age_nanos", new Range(0, Timing.RETENTION)),
             entry("BlobReference.size", new Range(0, Checkpoints.MAX_STATE_BYTES)),
             entry(".shed_task_count", new Range(0, ApiLimits.MAX_SHED_TASK_COUNT)),

@@ -196,7 +196,7 @@ class StateTransportTest {
             if (frame.equals(STATE_FRAME)) {
                 senders.add(sender);
             } else {
-                store.handleTransfer(sender, frame.getStateTransfer());
+                store.handleTransfer(sender, frame.getStateTransfer(), arrivalNanos);
             }
         }
 

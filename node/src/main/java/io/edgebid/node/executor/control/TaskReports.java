@@ -86,8 +86,9 @@ public final class TaskReports {
     public void handleStateFile(StateFiles files, String id, String rangesText, Runnable onSaved) {
         try {
             FileChannel file = files.openState(id);
-            if (hasStateStore && file.size() > Checkpoints.MAX_STATE_BYTES) {
-                announceFile(file, rangesText, onSaved);
+            long sizeBytes = file.size();
+            if (hasStateStore && sizeBytes > Checkpoints.MAX_STATE_BYTES) {
+                announceFile(file, sizeBytes, rangesText, onSaved);
                 return;
             }
             try (file) {
@@ -186,14 +187,14 @@ public final class TaskReports {
         }
     }
 
-    private void announceFile(FileChannel file, String rangesText, Runnable onSaved) {
+    private void announceFile(FileChannel file, long sizeBytes, String rangesText, Runnable onSaved) {
         List<ByteRange> ranges = parseRanges(rangesText);
         // A task that does not wait for saved has overwritten that state.
         boolean replaced = discardAnnouncedState();
         state = ByteString.EMPTY;
         checkpointError = "";
         announcedState.set(new AnnouncedState(
-                new ChannelStateFile(file), storeHasPreviousState && !replaced ? ranges : null, () -> {
+                new ChannelStateFile(file), sizeBytes, storeHasPreviousState && !replaced ? ranges : null, () -> {
                     closeFile(file);
                     onSaved.run();
                 }));

@@ -1,0 +1,38 @@
+package io.edgebid.node.state;
+
+import io.edgebid.core.model.Timing;
+import io.edgebid.node.platform.EventLoop;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+
+/**
+ * Measures for how long a frame has waited at this node for a processor. That is no queue, since a smaller window would not
+ * shorten it. The time in which the store's thread worked on earlier frames is one, and is left out.
+ */
+final class WaitMeter {
+    /** A shorter delay is not worth a system call. */
+    private static final long RESOLUTION = Timing.TIMER_RESOLUTION / 4;
+
+    private final EventLoop loop;
+    private final NavigableMap<Long, Long> processorNanosByTime = new TreeMap<>();
+
+    WaitMeter(EventLoop loop) {
+        this.loop = loop;
+    }
+
+    /** Called on the loop, for the frame that it is handling. */
+    long measureWaitNanos(long arrivalNanos) {
+        long nowNanos = loop.nanoTime();
+        if (nowNanos - arrivalNanos < RESOLUTION) {
+            return Math.max(0, nowNanos - arrivalNanos);
+        }
+        if (processorNanosByTime.isEmpty() || nowNanos - processorNanosByTime.lastKey() >= RESOLUTION) {
+            processorNanosByTime.headMap(nowNanos - Timing.BURST_DURATION).clear();
+            processorNanosByTime.put(nowNanos, loop.getProcessorNanos());
+        }
+        Map.Entry<Long, Long> first = processorNanosByTime.ceilingEntry(arrivalNanos);
+        long workNanos = first == null ? 0 : processorNanosByTime.lastEntry().getValue() - first.getValue();
+        return Math.clamp(nowNanos - arrivalNanos - workNanos, 0, Timing.RETENTION);
+    }
+}
