@@ -148,3 +148,9 @@ The gap's p99 for states of up to 4 KiB was 11,248, 2,886 and 207 ms in the thre
 
 `metro-faults` has not run. Nor has `metro` in the simulator, which keeps every byte of 50 GiB of states and their copies.
 A run on 144 hosts takes about 7 minutes, of which the provisioning takes 2 and the idle time 1.5.
+
+## Question for several hosts: faults, and a slice of `metro`
+
+`metro-small-faults` saturates 16 cores of one host (96% busy, and leaders wait for a core for half of the time), so it placed 29% there, and says nothing about the protocol.
+What do its faults cost on hosts that are not saturated? And does a slice of `metro` show the busiest origin's bottlenecks at a sixth of the cost?
+`tools/measure/slice-scenario --hosts 28` keeps that origin's 6,718 requests and its 28 nearest hosts. With ten processes a site, 22 hosts of 8 cores are as loaded as the 144 were.
