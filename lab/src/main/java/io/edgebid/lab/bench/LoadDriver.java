@@ -284,14 +284,27 @@ final class LoadDriver implements ReplayTarget {
                 .distinct()
                 .map(site -> requireNonNull(siteClients.get(site)).openConnections(1));
         // The first call opens the connections and loads the samplers' code, which can take longer than a burst.
-        deliverResult(combineAll(connections).thenCompose(_ -> usageControl.startSampling(scenario, timing)), _ -> {
-            // Otherwise the full collection shrinks the heap, and the burst needs young collections.
-            ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class).setVMOption("MaxHeapFreeRatio", "100");
-            System.gc();
-            initialGcTimeMs = readGcTimeMs();
-            progress.accept("replaying " + scenario.timedEvents().size() + " timed events, then waiting at least 10 s");
-            deliverResult(usageControl.startSampling(scenario, timing), _ -> onPrepared.run());
-        });
+        deliverResult(
+                combineAll(connections)
+                        .thenRunAsync(this::prepareFaults, faultExecutor)
+                        .thenCompose(_ -> usageControl.startSampling(scenario, timing)),
+                _ -> {
+                    // Otherwise the full collection shrinks the heap, and the burst needs young collections.
+                    ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class)
+                            .setVMOption("MaxHeapFreeRatio", "100");
+                    System.gc();
+                    initialGcTimeMs = readGcTimeMs();
+                    progress.accept(
+                            "replaying " + scenario.timedEvents().size() + " timed events, then waiting at least 10 s");
+                    deliverResult(usageControl.startSampling(scenario, timing), _ -> onPrepared.run());
+                });
+    }
+
+    /** Otherwise the first fault waits for a handshake with each host and for its cold code, which took 250 ms. */
+    private void prepareFaults() {
+        if (scenario.timedEvents().stream().anyMatch(WorkloadEvent.Fault.class::isInstance)) {
+            faultControl.applyLinkFaults(LinkFaults.NONE);
+        }
     }
 
     @Override

@@ -10,6 +10,7 @@ import io.edgebid.lab.recorder.ExecutionLine.Reason;
 import io.edgebid.lab.scenario.WorkloadEvent.Submit;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.DoubleStream;
@@ -22,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * @param outage the fault behind it, if any
  * @param restartUs {@link Interval#NEVER} if the task did not run again
  */
-record Downtime(Cause cause, @Nullable Outage outage, long restartUs) {
+record Downtime(TaskTimeline task, Cause cause, @Nullable Outage outage, long restartUs) {
     /** A crash is noticed in the record as a missing step, up to this long after the last one. */
     private static final long MAX_STEP_GAP_US = 1_000_000;
 
@@ -62,7 +63,7 @@ record Downtime(Cause cause, @Nullable Outage outage, long restartUs) {
                 } else if (execution.stopReason() != Reason.COMPLETED
                         && execution.stopReason() != Reason.CANCELLED
                         && !run.isRunningAtEnd(execution)) {
-                    downtimes.add(classifyStop(run.getFaults(), submit.site(), execution, restartUs));
+                    downtimes.add(classifyStop(run.getFaults(), task, submit.site(), execution, restartUs));
                 }
             }
         }
@@ -79,10 +80,11 @@ record Downtime(Cause cause, @Nullable Outage outage, long restartUs) {
                 .flatMap(reservation -> run.getFaults().listDisconnections(origin, reservation.site()).stream())
                 .filter(outage -> outage.overlaps(suspension))
                 .findFirst()
-                .map(outage -> new Downtime(Cause.BLOCKED_HANDOVER, outage, suspension.endUs()));
+                .map(outage -> new Downtime(task, Cause.BLOCKED_HANDOVER, outage, suspension.endUs()));
     }
 
-    private static Downtime classifyStop(FaultTimeline faults, String origin, Execution execution, long restartUs) {
+    private static Downtime classifyStop(
+            FaultTimeline faults, TaskTimeline task, String origin, Execution execution, long restartUs) {
         String host = execution.site();
         Interval causes =
                 new Interval(execution.endUs() - FaultTimeline.MAX_LEASE_US, execution.endUs() + MAX_STEP_GAP_US);
@@ -95,9 +97,9 @@ record Downtime(Cause cause, @Nullable Outage outage, long restartUs) {
                         Map.entry(Cause.ORIGIN_LOSS, faults.listDisconnections(origin, host)))
                 .flatMap(entry -> entry.getValue().stream()
                         .filter(outage -> outage.overlaps(causes))
-                        .map(outage -> new Downtime(entry.getKey(), outage, restartUs)))
+                        .map(outage -> new Downtime(task, entry.getKey(), outage, restartUs)))
                 .findFirst()
-                .orElse(new Downtime(Cause.UNEXPLAINED, null, restartUs))
+                .orElse(new Downtime(task, Cause.UNEXPLAINED, null, restartUs))
                 .withOriginOutages(faults.listQuorumOutages(origin));
     }
 
@@ -109,6 +111,7 @@ record Downtime(Cause cause, @Nullable Outage outage, long restartUs) {
         return originOutages.stream()
                         .anyMatch(originOutage -> originOutage.overlaps(recovery) && originOutage.endUs() <= restartUs)
                 ? new Downtime(
+                        task,
                         cause == Cause.MACHINE_LOSS ? Cause.MACHINE_AND_ORIGIN_LOSS : Cause.HOST_AND_ORIGIN_LOSS,
                         outage,
                         restartUs)
@@ -124,6 +127,22 @@ record Downtime(Cause cause, @Nullable Outage outage, long restartUs) {
         return outage == null || restartUs == Interval.NEVER
                 ? DoubleStream.empty()
                 : DoubleStream.of((restartUs - outage.appliedUs()) / 1e3);
+    }
+
+    /** Returns the time from the fault until the task was ready again, if there are both. */
+    Optional<Breakdown.Sample> measureTimeToReady() {
+        Submit submit = task.findSubmit();
+        if (outage == null || submit == null) {
+            return Optional.empty();
+        }
+        long faultUs = outage.appliedUs();
+        return task.executions().stream()
+                .filter(execution -> execution.startUs() >= restartUs && execution.wasReady())
+                .findFirst()
+                .map(execution -> new Breakdown.Sample(
+                        cause.name().toLowerCase(Locale.ROOT),
+                        submit.kind().name().toLowerCase(Locale.ROOT),
+                        (execution.readyUs() - faultUs) / 1e3));
     }
 
     boolean lastsUntilRepair() {

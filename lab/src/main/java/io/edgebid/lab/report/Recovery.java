@@ -10,6 +10,8 @@ import java.util.List;
  * @param hostSiteLossMs tasks of other origins at a site that lost its quorum or was cut off
  * @param hostAndOriginLossMs such tasks whose origin lost its quorum too; excluded from {@code hostSiteLossMs}
  * @param ownSiteLossMs tasks at their origin when it lost its quorum, which wait for its return
+ * @param timeToReadyMs until the tasks of {@code machineLossMs} and {@code hostSiteLossMs} were ready, which includes a
+ *     model's load and a prefill
  * @param stoppedByOriginLossCount stops at a live host while only the origin was lost; expected to be 0
  * @param stoppedWithoutFaultCount stops that no fault explains, such as a lease that lapsed under load
  */
@@ -19,6 +21,7 @@ public record Recovery(
         Percentiles hostSiteLossMs,
         Percentiles hostAndOriginLossMs,
         Percentiles ownSiteLossMs,
+        Breakdown timeToReadyMs,
         long stoppedByOriginLossCount,
         long stoppedWithoutFaultCount) {
     static Recovery of(List<Downtime> downtimes) {
@@ -28,6 +31,11 @@ public record Recovery(
                 measureRecovery(downtimes, Downtime.Cause.HOST_SITE_LOSS),
                 measureRecovery(downtimes, Downtime.Cause.HOST_AND_ORIGIN_LOSS),
                 measureRecovery(downtimes, Downtime.Cause.OWN_SITE_LOSS),
+                Breakdown.of(downtimes.stream()
+                        .filter(downtime -> downtime.cause() == Downtime.Cause.MACHINE_LOSS
+                                || downtime.cause() == Downtime.Cause.HOST_SITE_LOSS)
+                        .flatMap(downtime -> downtime.measureTimeToReady().stream())
+                        .toList()),
                 Downtime.countCause(downtimes, Downtime.Cause.ORIGIN_LOSS),
                 Downtime.countCause(downtimes, Downtime.Cause.UNEXPLAINED));
     }

@@ -171,6 +171,9 @@ public record Report(
             rows.put("Machine loss", recovery.machineLossMs().formatMilliseconds());
             rows.put("Host site loss", recovery.hostSiteLossMs().formatMilliseconds());
             rows.put(
+                    "Ready again",
+                    String.join(lineSeparator, recovery.timeToReadyMs().formatLines()));
+            rows.put(
                     "Stopped tasks",
                     inherentLimits.stoppedByFaultCount() + " by faults (" + recovery.stoppedByOriginLossCount()
                             + " by origin loss), " + recovery.stoppedWithoutFaultCount() + " without a fault, "

@@ -123,7 +123,10 @@ class ReporterTest {
 
     @Test
     void separatesCausesOfDowntime() {
-        record.addPreload("a", 0, 950, null).addCrash(ORIGIN, 0, 1000, 2000).addRun("a", ORIGIN, 1, 4500, END_MS, null);
+        record.addPreload("a", 0, 950, null)
+                .addCrash(ORIGIN, 0, 1000, 2000)
+                .addRun("a", ORIGIN, 1, 4500, END_MS, null)
+                .addReady(5100);
         record.addSubmit(0, "b", createPlaced(0, HOST, true))
                 .addRun("b", HOST, 0, 0, 4500, Reason.LEASE_EXPIRED)
                 .addPartition(HOST, 1000, 9000)
@@ -139,6 +142,7 @@ class ReporterTest {
                         new Percentiles(1, 5200, 5200, 5200, 5200),
                         new Percentiles(0, 0, 0, 0, 0),
                         new Percentiles(0, 0, 0, 0, 0),
+                        Breakdown.of(List.of(new Breakdown.Sample("machine_loss", "camera", 4100))),
                         1,
                         0));
         assertThat(report.inherentLimits()).isEqualTo(new InherentLimits(3, 0, 0, 0, 0, 0, 1));
