@@ -154,3 +154,16 @@ A run on 144 hosts takes about 7 minutes, of which the provisioning takes 2 and 
 `metro-small-faults` saturates 16 cores of one host (96% busy, and leaders wait for a core for half of the time), so it placed 29% there, and says nothing about the protocol.
 What do its faults cost on hosts that are not saturated? And does a slice of `metro` show the busiest origin's bottlenecks at a sixth of the cost?
 `tools/measure/slice-scenario --hosts 28` keeps that origin's 6,718 requests and its 28 nearest hosts. With ten processes a site, 22 hosts of 8 cores are as loaded as the 144 were.
+
+The three runs were of 08013522, and cost 38 core-hours. The median host was 18 to 24% busy.
+
+| One run each | Placed | Wait p50; p99, ms | Gap p99 | Leader of the busiest origin |
+|---|---|---|---|---|
+| `metro-small-faults`, G1 and C1 | 100%, no violation | 113; 497 | 125 | 33% busy. The slowest 1% had all met a fault. Lost machines' tasks started again after 3.8 s at p99 |
+| The slice, G1 and C1 | 86.4%, one `unknown` | 937; 1,664 | 2,604 | 85% busy, 49% of it in planning evictions |
+| The slice, C2 with its cache | 96.8% | 487; 1,517 | 1,964 | 77% busy, 40% of it in planning evictions. Its compilers took 1.5 cores during the burst |
+
+- **The slice found the bottleneck that the earlier profiles had missed.** The busiest origin sends only submissions, and is full, so it planned evictions for each task with a tight limit.
+  The slice overstates it: its few hosts fill up, and it waits longer than that origin did in the whole city.
+- **The hypervisor took 10 to 64% from seven hosts in one run, and from two in the next.** They were mostly other hosts, so a probe before a run cannot select good ones.
+- The faults of links were applied 230 to 260 ms late, behind a handshake with each supervisor. The driver now calls them all just before the clock starts.
