@@ -20,6 +20,8 @@ final class BidDelays {
     private final Map<Peer, Average> averagesByPeer = new LinkedHashMap<>();
     private long bidLimitNanos = Timing.REPLY_TIMEOUT;
     private long commitLimitNanos = Timing.REPLY_TIMEOUT;
+    /** Of the sites that are not slow. */
+    private long meanCommitNanos;
 
     /** Takes the time from an announcement to its bid. */
     void recordBid(Peer peer, long durationNanos, long nowNanos) {
@@ -34,9 +36,23 @@ final class BidDelays {
     void updateLimits(List<Peer> candidates, long nowNanos) {
         averagesByPeer.values().removeIf(average -> nowNanos - average.sampleNanos() > Timing.MAX_BURST_DURATION);
         bidLimitNanos = computeLimit(averagesByPeer.values().stream().mapToLong(Average::delayNanos));
-        commitLimitNanos = computeLimit(candidates.stream()
+        long[] commitsNanos = candidates.stream()
                 .filter(peer -> hasRecentReport(peer, nowNanos))
-                .mapToLong(BidDelays::getCommitLatencyNanos));
+                .mapToLong(BidDelays::getCommitLatencyNanos)
+                .toArray();
+        commitLimitNanos = computeLimit(LongStream.of(commitsNanos));
+        meanCommitNanos = (long) LongStream.of(commitsNanos)
+                .filter(nanos -> nanos <= commitLimitNanos)
+                .average()
+                .orElse(0);
+    }
+
+    /**
+     * Returns how much longer than usual a commit at the site and one at this origin take together. Each of a move's two
+     * round trips waits for both, so they count as distance. A quick origin gains nothing by going farther.
+     */
+    long estimateExcessNanos(Peer peer, long ownCommitNanos) {
+        return getCommitLatencyNanos(peer) - meanCommitNanos + Math.max(0, ownCommitNanos - meanCommitNanos);
     }
 
     /** Returns the delay beyond which a bid is overdue. */

@@ -1,12 +1,14 @@
 package io.edgebid.core.negotiation;
 
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 
 /**
  * The second step of selection: the weight of each likely bidder. Pure.
  *
- * <p>A wait is two round trips to the winner, so the farthest winners set a burst's tail, and only sites within a radius
- * get a weight. Within it the far ones come first, since tighter limits and neighboring origins need the near ones. The
+ * <p>A wait is twice the {@linkplain SiteEstimate#distanceNanos distance} to the winner, so only sites within a radius
+ * get a weight. Within it the far ones come first, since tighter limits and slower origins need the near ones. The
  * radius widens once the room within it is needed. journal/selection.md has the measurements.
  *
  * @param radiusNanos the radius while room is ample
@@ -31,7 +33,7 @@ record BidderScorer(long radiusNanos, double growth, LimitDistribution limits, d
     /** Outweighs the size of any site, and is less than the discount of a cold one. */
     private static final double AVOIDANCE_COST = 14;
 
-    /** Returns a weight for each of the leading {@code sites} that may be asked. {@code sites} is sorted nearest first. */
+    /** Returns a weight for each site within the limit: 0 if it is not to be asked. {@code sites} ascends by round trip. */
     double[] scoreSites(List<SiteEstimate> sites, long limitNanos) {
         int eligibleCount = 0;
         double eligibleRoom = 0;
@@ -48,18 +50,19 @@ record BidderScorer(long radiusNanos, double growth, LimitDistribution limits, d
         // All origins draw from stale reports, so they must spread over at least what they take meanwhile.
         double spread = Math.max(1, Math.max(SPREAD_PER_UNCERTAINTY * uncertainty, MIN_SPREAD_SHARE * eligibleRoom));
         int reservedCount = countReservedSites(sites.subList(0, eligibleCount), totalRoom);
+        List<Integer> indexes = listIndexesByDistance(sites, reservedCount, eligibleCount);
         int count = reservedCount;
         for (double room = 0;
                 count < eligibleCount
                         && (room < spread
-                                || sites.get(count - 1).rttNanos() < radiusNanos
-                                || sites.get(count).rttNanos() == radiusNanos);
+                                || sites.get(indexes.get(count - 1)).distanceNanos() < radiusNanos
+                                || sites.get(indexes.get(count)).distanceNanos() <= radiusNanos);
                 count++) {
-            room += sites.get(count).getExpectedRoom();
+            room += sites.get(indexes.get(count)).getExpectedRoom();
         }
-        double[] weights = new double[count];
+        double[] weights = new double[eligibleCount];
         double fartherRoom = 0;
-        for (int index = count - 1; index >= 0; index--) {
+        for (int index : indexes.subList(0, count).reversed()) {
             SiteEstimate site = sites.get(index);
             double nearness = NEARNESS_PER_SPREAD * fartherRoom / spread + (index < reservedCount ? 1 : 0);
             double cost = steering * nearness + RISK_COST * site.estimateRisk() + (site.avoided() ? AVOIDANCE_COST : 0);
@@ -69,6 +72,17 @@ record BidderScorer(long radiusNanos, double growth, LimitDistribution limits, d
             fartherRoom += site.getExpectedRoom();
         }
         return weights;
+    }
+
+    /** The reserved sites come first. */
+    private static List<Integer> listIndexesByDistance(List<SiteEstimate> sites, int reservedCount, int count) {
+        List<Integer> indexes = new ArrayList<>(count);
+        for (int index = 0; index < count; index++) {
+            indexes.add(index);
+        }
+        indexes.subList(reservedCount, count)
+                .sort(Comparator.comparingLong(index -> sites.get(index).distanceNanos()));
+        return indexes;
     }
 
     /**

@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -280,7 +281,7 @@ final class BidderSelector {
 
     /** Does nothing if none is warm, or every task would go to the few sites that have never reported. */
     private static void discountColdSites(Negotiation negotiation, List<Peer> likely, double[] weights) {
-        if (likely.subList(0, weights.length).stream().anyMatch(negotiation::isWarm)) {
+        if (IntStream.range(0, weights.length).anyMatch(index -> weights[index] > 0 && negotiation.isWarm(likely.get(index)))) {
             for (int index = 0; index < weights.length; index++) {
                 weights[index] *= negotiation.isCold(likely.get(index)) ? COLD_WEIGHT : 1;
             }
@@ -312,6 +313,7 @@ final class BidderSelector {
         long rttNanos = peer.getRtt().getUpperBoundNanos();
         return new SiteEstimate(
                 rttNanos,
+                rttNanos + bidDelays.estimateExcessNanos(peer, context.getCommitLatencyNanos()),
                 Math.max(1, load.countDeclaredFits(negotiation.resources)),
                 load.estimateRoom(negotiation.resources, context.getNowNanos()),
                 // The report was half a round trip old on arrival, and the announcement takes the other half.

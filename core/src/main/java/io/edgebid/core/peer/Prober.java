@@ -233,7 +233,8 @@ public final class Prober {
         turnIndex = (turnIndex + 1) % candidates.size();
         Peer peer = candidates.get(turnIndex);
         if (context.getAge(peer.getProbeNanos()) >= WATCHED_INTERVAL) {
-            sendProbe(peer);
+            // A burst can be over before any report that it requests has arrived.
+            sendProbe(peer, /* reportRequested= */ true);
         }
     }
 

@@ -8,16 +8,13 @@ import java.util.List;
  */
 public final class Radius {
     /** The part of a city that one burst is assumed to need until its demand shows. */
-    private static final double CAPACITY_SHARE = 2.0 / 3;
-
-    /** An origin at the edge of the city reaches at least this much, even if the mean radius does not. */
-    private static final double MIN_CAPACITY_SHARE = 0.6;
+    private static final double CAPACITY_SHARE = 0.55;
 
     private Radius() {}
 
     /** Returns the radius that a site with these candidates advertises; 0 until it has measured enough of them. */
     static long computeOwnRadius(List<Peer> nearestFirst) {
-        long radiusNanos = findEnclosingRtt(nearestFirst, CAPACITY_SHARE);
+        long radiusNanos = findEnclosingRtt(nearestFirst);
         return radiusNanos == Long.MAX_VALUE ? 0 : radiusNanos;
     }
 
@@ -30,15 +27,15 @@ public final class Radius {
             count += peer.getRadiusNanos() > 0 ? 1 : 0;
         }
         return count == 0
-                ? findEnclosingRtt(nearestFirst, CAPACITY_SHARE)
-                : Math.max((long) (sumNanos / count), findEnclosingRtt(nearestFirst, MIN_CAPACITY_SHARE));
+                ? findEnclosingRtt(nearestFirst)
+                : (long) (sumNanos / count);
     }
 
-    /** Returns the round trip within which the sites have {@code share} of their slots; the maximum if it is unknown. */
-    private static long findEnclosingRtt(List<Peer> nearestFirst, double share) {
+    /** Returns the round trip within which the sites have {@link #CAPACITY_SHARE} of their slots; the maximum if it is unknown. */
+    private static long findEnclosingRtt(List<Peer> nearestFirst) {
         double missingSlots = 0;
         for (Peer peer : nearestFirst) {
-            missingSlots += share * peer.getDeclaredSlots();
+            missingSlots += CAPACITY_SHARE * peer.getDeclaredSlots();
         }
         for (Peer peer : nearestFirst) {
             missingSlots -= peer.getDeclaredSlots();

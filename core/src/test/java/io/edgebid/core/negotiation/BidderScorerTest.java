@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.within;
 
 import io.edgebid.core.model.Timing;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -12,7 +13,7 @@ import org.junit.jupiter.api.Test;
 /** The sites are 5, 10, ... 100 ms away, with room for 100 tasks each. The radius is 40 ms. */
 class BidderScorerTest {
     private final List<SiteEstimate> sites = new ArrayList<>(IntStream.rangeClosed(1, 20)
-            .mapToObj(index -> new SiteEstimate(Timing.fromMillis(5 * index), 400, 100, 0, false, false))
+            .mapToObj(index -> new SiteEstimate(Timing.fromMillis(5 * index), Timing.fromMillis(5 * index), 400, 100, 0, false, false))
             .toList());
     private final LimitDistribution limits = new LimitDistribution();
     private double growth;
@@ -21,6 +22,29 @@ class BidderScorerTest {
     @Test
     void asksOnlyWithinTheRadiusAndPrefersItsFarthestSites() {
         assertThat(scoreSites(150)).hasSize(8).isSorted().doesNotHaveDuplicates();
+    }
+
+    @Test
+    void countsASitesCommitLatencyAsDistance() {
+        setCommitExcess(6, 15);
+        setCommitExcess(8, -5);
+
+        double[] weights = scoreSites(150);
+
+        assertThat(weights).hasSize(9);
+        assertThat(weights[6]).isZero();
+        assertThat(scoreSites(40)).as("the limit applies to the round trip").hasSize(8);
+    }
+
+    @Test
+    void givesASlowOriginTheNearestRoomThatTighterTasksDoNotNeed() {
+        IntStream.range(0, 100).forEach(index -> limits.recordLimit(Timing.fromMillis(index < 20 ? 17 : 150)));
+        IntStream.range(0, 20).forEach(index -> setCommitExcess(index, 35));
+
+        double[] weights = scoreSites(150);
+
+        assertThat(weights).hasSize(4);
+        assertThat(weights[3]).isGreaterThan(1000 * weights[2]);
     }
 
     @Test
@@ -81,7 +105,7 @@ class BidderScorerTest {
         setRoom(7, 3, 3);
         assertThat(scoreSites(150)[7]).isLessThan(steadyWeight / 10);
 
-        sites.set(7, new SiteEstimate(Timing.fromMillis(40), 400, 100, 0, true, false));
+        sites.set(7, new SiteEstimate(Timing.fromMillis(40), Timing.fromMillis(40), 400, 100, 0, true, false));
         double[] weights = scoreSites(40);
         assertThat(weights[7]).isPositive().isLessThan(weights[6] / 100);
     }
@@ -94,7 +118,7 @@ class BidderScorerTest {
         double[] weights = scoreSites(150);
 
         assertThat(weights[0] / weights[7]).isCloseTo(4, within(1e-9));
-        sites.set(0, new SiteEstimate(Timing.fromMillis(5), 800, 200, 0, false, false));
+        sites.set(0, new SiteEstimate(Timing.fromMillis(5), Timing.fromMillis(5), 800, 200, 0, false, false));
         assertThat(scoreSites(150)[0] / weights[7]).isCloseTo(2, within(1e-9));
     }
 
@@ -107,11 +131,23 @@ class BidderScorerTest {
     }
 
     private void setRoom(int index, double room, double uncertainty) {
-        sites.set(index, new SiteEstimate(sites.get(index).rttNanos(), 400, room, uncertainty, false, false));
+        long rttNanos = sites.get(index).rttNanos();
+        sites.set(index, new SiteEstimate(rttNanos, rttNanos, 400, room, uncertainty, false, false));
     }
 
+    private void setCommitExcess(int index, double excessMillis) {
+        long rttNanos = sites.get(index).rttNanos();
+        sites.set(index, new SiteEstimate(rttNanos, rttNanos + Timing.fromMillis(excessMillis), 400, 100, 0, false, false));
+    }
+
+    /** Returns the weights up to the last site that may be asked. */
     private double[] scoreSites(double limitMillis) {
-        return new BidderScorer(Timing.fromMillis(40), growth, limits, steering)
+        double[] weights = new BidderScorer(Timing.fromMillis(40), growth, limits, steering)
                 .scoreSites(sites, Timing.fromMillis(limitMillis));
+        int count = weights.length;
+        while (count > 0 && weights[count - 1] == 0) {
+            count--;
+        }
+        return Arrays.copyOf(weights, count);
     }
 }
