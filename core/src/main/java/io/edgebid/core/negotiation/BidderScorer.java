@@ -33,8 +33,13 @@ record BidderScorer(long radiusNanos, double growth, LimitDistribution limits, d
     /** Outweighs the size of any site, and is less than the discount of a cold one. */
     private static final double AVOIDANCE_COST = 14;
 
-    /** Returns a weight for each site within the limit: 0 if it is not to be asked. {@code sites} ascends by round trip. */
-    double[] scoreSites(List<SiteEstimate> sites, long limitNanos) {
+    /**
+     * Returns a weight for each site within the limit: 0 if it is not to be asked.
+     *
+     * @param sites in ascending order of round trips
+     * @param marginNanos a site this near to the limit is beyond the radius, since its bid would often fail the latency test
+     */
+    double[] scoreSites(List<SiteEstimate> sites, long limitNanos, long marginNanos) {
         int eligibleCount = 0;
         double eligibleRoom = 0;
         double uncertainty = 0;
@@ -52,13 +57,16 @@ record BidderScorer(long radiusNanos, double growth, LimitDistribution limits, d
         int reservedCount = countReservedSites(sites.subList(0, eligibleCount), totalRoom);
         List<Integer> indexes = listIndexesByDistance(sites, reservedCount, eligibleCount);
         int count = reservedCount;
-        for (double room = 0;
-                count < eligibleCount
-                        && (room < spread
-                                || sites.get(indexes.get(count - 1)).distanceNanos() < radiusNanos
-                                || sites.get(indexes.get(count)).distanceNanos() <= radiusNanos);
-                count++) {
-            room += sites.get(indexes.get(count)).getExpectedRoom();
+        for (double room = 0; count < eligibleCount; count++) {
+            SiteEstimate site = sites.get(indexes.get(count));
+            // The first site beyond the radius counts too.
+            if (room >= spread
+                    && (site.rttNanos() + marginNanos > limitNanos
+                            || (site.distanceNanos() > radiusNanos
+                                    && sites.get(indexes.get(count - 1)).distanceNanos() >= radiusNanos))) {
+                break;
+            }
+            room += site.getExpectedRoom();
         }
         double[] weights = new double[eligibleCount];
         double fartherRoom = 0;

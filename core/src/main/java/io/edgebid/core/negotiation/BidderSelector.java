@@ -262,7 +262,7 @@ final class BidderSelector {
                     sample(unlikely, weights, Math.min(2 * bidderCount, MAX_UNLIKELY_BIDDER_COUNT)), worthWaiting);
         }
         double[] weights = new BidderScorer(radiusNanos, growth, limits, policy.steering())
-                .scoreSites(estimates, negotiation.limitNanos);
+                .scoreSites(estimates, negotiation.limitNanos, peers.getSampleDelay().getMarginNanos());
         if (!restricted) {
             rankingsByLimitNanos.putLast(
                     negotiation.limitNanos,

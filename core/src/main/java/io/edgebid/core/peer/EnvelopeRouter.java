@@ -82,7 +82,9 @@ public final class EnvelopeRouter {
                 long delayNanos = Timing.subtractDrift(envelope.getEchoDelayNanos());
                 long rttNanos = Math.max(0, arrivalNanos - echo.getNanos() - delayNanos);
                 long driftMarginNanos = envelope.getEchoDelayNanos() - delayNanos;
-                peer.getRtt().addSample(echo.getNanos(), rttNanos, driftMarginNanos, newer && hasProbeReply(envelope));
+                boolean queued = peers.getSampleDelay().isCausedByBurst(context.getNowNanos());
+                peers.getSampleDelay().recordSample(rttNanos, peer.getRtt());
+                peer.getRtt().addSample(echo.getNanos(), rttNanos, driftMarginNanos, newer && hasProbeReply(envelope), queued);
             }
         }
         if (InlineStateQueue.containsState(envelope.getMessagesList())) {

@@ -26,6 +26,7 @@ public final class PeerTable {
     private final LeaderContext context;
     private final Map<String, Peer> peersById = new LinkedHashMap<>();
     private final List<Peer> candidates = new ArrayList<>();
+    private final SampleDelay sampleDelay = new SampleDelay();
     private long queueingDelayNanos;
     private long stateStoreScanNanos = Timing.NEVER;
     private boolean stateStoreLacking;
@@ -62,6 +63,10 @@ public final class PeerTable {
             peersById.put(siteId, peer);
         }
         return peer;
+    }
+
+    public SampleDelay getSampleDelay() {
+        return sampleDelay;
     }
 
     public List<Peer> getCandidates() {

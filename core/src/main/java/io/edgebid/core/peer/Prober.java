@@ -129,6 +129,7 @@ public final class Prober {
      * {@code openOfferCount} announcements is about to fetch one, and takes the turn of a probe (journal/commit-path.md).
      */
     public void recordBurst(int openOfferCount) {
+        peers.getSampleDelay().recordBurst(context.getNowNanos());
         reportBudget = MAX_PROBES_PER_TICK - openOfferCount;
     }
 

@@ -23,10 +23,10 @@ public final class RttEstimator {
     /** Bounds the samples that can verify a bid. */
     private static final int MAX_RECENT_COUNT = 32;
     /** Samples of a steady link differ by this much through scheduling alone. */
-    private static final long NOISE = Timing.fromMillis(2);
+    static final long NOISE = Timing.fromMillis(2);
 
     /** A sample this many times as far above the minimum as a typical one is not ordinary jitter. */
-    private static final int SPREAD_FACTOR = 4;
+    static final int SPREAD_FACTOR = 4;
 
     /** A link counts as slower only once all but this much of its probes are, so a burst moves no task. */
     private static final double LOWER_QUARTILE_FRACTION = 0.25;
@@ -45,6 +45,7 @@ public final class RttEstimator {
     private long pinnedNanos = -1;
 
     private int sampleCount;
+    private long windowSampleNanos = Timing.NEVER;
     private long minimum;
     private long median;
     private long lowerBound;
@@ -145,15 +146,17 @@ public final class RttEstimator {
     }
 
     void addSample(long startNanos, long rttNanos, boolean probe) {
-        addSample(startNanos, rttNanos, 0, probe);
+        addSample(startNanos, rttNanos, 0, probe, false);
     }
 
     /**
      * Only probe samples enter the window: the others come in bursts, when queueing delay is highest.
      *
      * @param driftMarginNanos the part of {@code rttNanos} that allows for a fast clock at the peer
+     * @param queued whether this site's burst is delaying its samples. A settled window then takes one per {@link
+     *     Timing#LINK_TIMEOUT}, whatever its value, or the burst would put the room for tight limits out of reach
      */
-    void addSample(long startNanos, long rttNanos, long driftMarginNanos, boolean probe) {
+    void addSample(long startNanos, long rttNanos, long driftMarginNanos, boolean probe, boolean queued) {
         if (pinnedNanos >= 0) {
             recent.clear();
             recent.add(new Sample(startNanos, pinnedNanos));
@@ -185,7 +188,9 @@ public final class RttEstimator {
         if (isMeasured() && rttNanos < median - tolerance) {
             sampleCount = 0;
         }
-        if (probe) {
+        boolean skipped = queued && startNanos - windowSampleNanos < Timing.LINK_TIMEOUT && hasConverged();
+        if (probe && !skipped) {
+            windowSampleNanos = startNanos;
             addToWindow(rttNanos);
         }
     }

@@ -17,6 +17,7 @@ class BidderScorerTest {
             .toList());
     private final LimitDistribution limits = new LimitDistribution();
     private double growth;
+    private double marginMillis;
     private double steering = NegotiationPolicy.DEFAULT.steering();
 
     @Test
@@ -45,6 +46,16 @@ class BidderScorerTest {
 
         assertThat(weights).hasSize(4);
         assertThat(weights[3]).isGreaterThan(1000 * weights[2]);
+    }
+
+    @Test
+    void staysAwayFromTheLimitByTheMarginWhileNearerSitesHaveRoom() {
+        marginMillis = 12;
+        assertThat(scoreSites(38)).hasSize(5);
+        assertThat(scoreSites(150)).hasSize(8);
+
+        IntStream.range(0, 6).forEach(index -> setRoom(index, 0.8, 0));
+        assertThat(scoreSites(38)).hasSize(7);
     }
 
     @Test
@@ -143,7 +154,7 @@ class BidderScorerTest {
     /** Returns the weights up to the last site that may be asked. */
     private double[] scoreSites(double limitMillis) {
         double[] weights = new BidderScorer(Timing.fromMillis(40), growth, limits, steering)
-                .scoreSites(sites, Timing.fromMillis(limitMillis));
+                .scoreSites(sites, Timing.fromMillis(limitMillis), Timing.fromMillis(marginMillis));
         int count = weights.length;
         while (count > 0 && weights[count - 1] == 0) {
             count--;

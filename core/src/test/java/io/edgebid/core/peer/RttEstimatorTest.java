@@ -29,7 +29,7 @@ class RttEstimatorTest {
     void medianWithoutDriftExcludesTheMarginOfDelayedReplies() {
         RttEstimator link = new RttEstimator();
         for (int index = 0; index < RttEstimator.WINDOW_SIZE; index++) {
-            link.addSample(index, fromMillis(16), fromMillis(2), true);
+            link.addSample(index, fromMillis(16), fromMillis(2), true, false);
         }
         assertThat(link.getMedianNanos()).isEqualTo(fromMillis(16));
         assertThat(link.getMedianWithoutDriftNanos()).isEqualTo(fromMillis(14));
@@ -46,6 +46,19 @@ class RttEstimatorTest {
     }
 
     @Test
+    void aBurstsQueueChangesTheEstimateOnlyIfItLasts() {
+        addProbes(16, 10);
+        long startNanos = nowNanos;
+        for (int second = 1; second <= 200; second++) {
+            estimator.addSample(startNanos + fromMillis(1000 * second), fromMillis(11.5), 0, true, true);
+            if (second == 15) {
+                assertThat(estimator.getUpperBoundNanos()).isEqualTo(fromMillis(10));
+            }
+        }
+        assertThat(estimator.getUpperBoundNanos()).isEqualTo(fromMillis(11.5));
+    }
+
+    @Test
     void lowerBoundIgnoresDelayInMostSamplesAndTheMarginForDrift() {
         for (int round = 0; round < 4; round++) {
             addProbes(3, 80);
@@ -55,7 +68,7 @@ class RttEstimatorTest {
         assertThat(estimator.getLowerBoundNanos()).isEqualTo(fromMillis(10));
 
         for (int index = 0; index < 16; index++) {
-            estimator.addSample(nowNanos + index, fromMillis(15), fromMillis(5), true);
+            estimator.addSample(nowNanos + index, fromMillis(15), fromMillis(5), true, false);
         }
         assertThat(estimator.getUpperBoundNanos()).isEqualTo(fromMillis(15));
         assertThat(estimator.getLowerBoundNanos()).isEqualTo(fromMillis(10));
