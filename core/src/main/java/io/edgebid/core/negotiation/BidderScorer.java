@@ -1,5 +1,6 @@
 package io.edgebid.core.negotiation;
 
+import io.edgebid.core.peer.RttEstimator;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -57,12 +58,16 @@ record BidderScorer(long radiusNanos, double growth, LimitDistribution limits, d
         int reservedCount = countReservedSites(sites.subList(0, eligibleCount), totalRoom);
         List<Integer> indexes = listIndexesByDistance(sites, reservedCount, eligibleCount);
         int count = reservedCount;
+        // Even the slowest origin spreads its tasks over the sites that are equally near.
+        long reachNanos = count < eligibleCount
+                ? Math.max(radiusNanos, sites.get(indexes.get(count)).distanceNanos() + RttEstimator.NOISE)
+                : radiusNanos;
         for (double room = 0; count < eligibleCount; count++) {
             SiteEstimate site = sites.get(indexes.get(count));
             // The first site beyond the radius counts too.
             if (room >= spread
                     && (site.rttNanos() + marginNanos > limitNanos
-                            || (site.distanceNanos() > radiusNanos
+                            || (site.distanceNanos() > reachNanos
                                     && sites.get(indexes.get(count - 1)).distanceNanos() >= radiusNanos))) {
                 break;
             }

@@ -23,7 +23,7 @@ public final class RttEstimator {
     /** Bounds the samples that can verify a bid. */
     private static final int MAX_RECENT_COUNT = 32;
     /** Samples of a steady link differ by this much through scheduling alone. */
-    static final long NOISE = Timing.fromMillis(2);
+    public static final long NOISE = Timing.fromMillis(2);
 
     /** A sample this many times as far above the minimum as a typical one is not ordinary jitter. */
     static final int SPREAD_FACTOR = 4;
