@@ -262,7 +262,10 @@ final class BidderSelector {
                     sample(unlikely, weights, Math.min(2 * bidderCount, MAX_UNLIKELY_BIDDER_COUNT)), worthWaiting);
         }
         double[] weights = new BidderScorer(radiusNanos, growth, limits, policy.steering())
-                .scoreSites(estimates, negotiation.limitNanos, peers.getSampleDelay().getMarginNanos());
+                .scoreSites(
+                        estimates,
+                        negotiation.limitNanos,
+                        peers.getSampleDelay().getMarginNanos());
         if (!restricted) {
             rankingsByLimitNanos.putLast(
                     negotiation.limitNanos,
@@ -281,7 +284,8 @@ final class BidderSelector {
 
     /** Does nothing if none is warm, or every task would go to the few sites that have never reported. */
     private static void discountColdSites(Negotiation negotiation, List<Peer> likely, double[] weights) {
-        if (IntStream.range(0, weights.length).anyMatch(index -> weights[index] > 0 && negotiation.isWarm(likely.get(index)))) {
+        if (IntStream.range(0, weights.length)
+                .anyMatch(index -> weights[index] > 0 && negotiation.isWarm(likely.get(index)))) {
             for (int index = 0; index < weights.length; index++) {
                 weights[index] *= negotiation.isCold(likely.get(index)) ? COLD_WEIGHT : 1;
             }

@@ -10,7 +10,14 @@ package io.edgebid.core.negotiation;
  * @param borderline the round trip is so near the task's limit that jitter often fails a bid's latency test
  * @param avoided it is much slower than most sites, or would decline because of this origin's holds and tasks
  */
-record SiteEstimate(long rttNanos, long distanceNanos, int size, double room, double uncertainty, boolean borderline, boolean avoided) {
+record SiteEstimate(
+        long rttNanos,
+        long distanceNanos,
+        int size,
+        double room,
+        double uncertainty,
+        boolean borderline,
+        boolean avoided) {
     /** The probability that a link just within a task's limit fails the sample that verifies a bid. */
     private static final double BORDERLINE_RISK = 0.7;
 

@@ -84,7 +84,9 @@ public final class EnvelopeRouter {
                 long driftMarginNanos = envelope.getEchoDelayNanos() - delayNanos;
                 boolean queued = peers.getSampleDelay().isCausedByBurst(context.getNowNanos());
                 peers.getSampleDelay().recordSample(rttNanos, peer.getRtt());
-                peer.getRtt().addSample(echo.getNanos(), rttNanos, driftMarginNanos, newer && hasProbeReply(envelope), queued);
+                peer.getRtt()
+                        .addSample(
+                                echo.getNanos(), rttNanos, driftMarginNanos, newer && hasProbeReply(envelope), queued);
             }
         }
         if (InlineStateQueue.containsState(envelope.getMessagesList())) {

@@ -26,9 +26,7 @@ public final class Radius {
             sumNanos += peer.getRadiusNanos();
             count += peer.getRadiusNanos() > 0 ? 1 : 0;
         }
-        return count == 0
-                ? findEnclosingRtt(nearestFirst)
-                : (long) (sumNanos / count);
+        return count == 0 ? findEnclosingRtt(nearestFirst) : (long) (sumNanos / count);
     }
 
     /** Returns the round trip within which the sites have {@link #CAPACITY_SHARE} of their slots; the maximum if it is unknown. */

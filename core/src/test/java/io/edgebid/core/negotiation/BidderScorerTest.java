@@ -13,7 +13,8 @@ import org.junit.jupiter.api.Test;
 /** The sites are 5, 10, ... 100 ms away, with room for 100 tasks each. The radius is 40 ms. */
 class BidderScorerTest {
     private final List<SiteEstimate> sites = new ArrayList<>(IntStream.rangeClosed(1, 20)
-            .mapToObj(index -> new SiteEstimate(Timing.fromMillis(5 * index), Timing.fromMillis(5 * index), 400, 100, 0, false, false))
+            .mapToObj(index -> new SiteEstimate(
+                    Timing.fromMillis(5 * index), Timing.fromMillis(5 * index), 400, 100, 0, false, false))
             .toList());
     private final LimitDistribution limits = new LimitDistribution();
     private double growth;
@@ -148,7 +149,9 @@ class BidderScorerTest {
 
     private void setCommitExcess(int index, double excessMillis) {
         long rttNanos = sites.get(index).rttNanos();
-        sites.set(index, new SiteEstimate(rttNanos, rttNanos + Timing.fromMillis(excessMillis), 400, 100, 0, false, false));
+        sites.set(
+                index,
+                new SiteEstimate(rttNanos, rttNanos + Timing.fromMillis(excessMillis), 400, 100, 0, false, false));
     }
 
     /** Returns the weights up to the last site that may be asked. */

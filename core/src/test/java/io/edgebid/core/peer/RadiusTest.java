@@ -32,20 +32,20 @@ class RadiusTest {
     }
 
     @Test
-    void advertisesTheRoundTripThatEnclosesTwoThirdsOfTheSlotsOnceItIsKnown() {
-        assertThat(Radius.computeOwnRadius(createPeers(20, 0))).isEqualTo(Timing.fromMillis(14));
-        assertThat(Radius.computeOwnRadius(createPeers(13, 0))).isZero();
+    void advertisesTheRoundTripThatEnclosesItsShareOfTheSlotsOnceItIsKnown() {
+        assertThat(Radius.computeOwnRadius(createPeers(20, 0))).isEqualTo(Timing.fromMillis(11));
+        assertThat(Radius.computeOwnRadius(createPeers(10, 0))).isZero();
     }
 
     @Test
-    void usesTheCitysMeanUnlessThatEnclosesTooLittleHere() {
+    void usesTheCitysMean() {
         assertThat(Radius.computeCommonRadius(createPeers(20, 17))).isEqualTo(Timing.fromMillis(17));
-        assertThat(Radius.computeCommonRadius(createPeers(20, 5))).isEqualTo(Timing.fromMillis(12));
+        assertThat(Radius.computeCommonRadius(createPeers(20, 5))).isEqualTo(Timing.fromMillis(5));
     }
 
     @Test
     void usesItsOwnAmongSitesThatAdvertiseNone() {
-        assertThat(Radius.computeCommonRadius(createPeers(20, 0))).isEqualTo(Timing.fromMillis(14));
+        assertThat(Radius.computeCommonRadius(createPeers(20, 0))).isEqualTo(Timing.fromMillis(11));
         assertThat(Radius.computeCommonRadius(createPeers(5, 0))).isEqualTo(Long.MAX_VALUE);
     }
 }
