@@ -53,11 +53,12 @@ public final class Cluster implements FaultControl, AutoCloseable {
     }
 
     /** Returns the pid. Synchronized so that the shutdown hook misses no process. */
-    synchronized long startNode(NodeId node) throws IOException {
+    synchronized long startNode(NodeId node, String... jvmOptions) throws IOException {
         if (closed) {
             throw new IllegalStateException("the cluster was stopped");
         }
         List<String> command = new ArrayList<>(jvms.createCommand(node));
+        command.addAll(1, List.of(jvmOptions));
         if (newSessions) {
             command.addFirst(SETSID_EXECUTABLE.toString());
         }

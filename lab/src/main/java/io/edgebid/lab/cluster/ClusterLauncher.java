@@ -7,6 +7,7 @@ import io.edgebid.install.NodeAddress;
 import io.edgebid.node.config.DirectoryFile;
 import io.edgebid.node.config.TokenFile;
 import io.edgebid.node.platform.JitWarmUp;
+import io.edgebid.node.server.NodeServer;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -152,7 +153,7 @@ public final class ClusterLauncher {
             for (ClusterManifest.Node entry : votersFirst) {
                 NodeId node = entry.toNodeId();
                 Long runningPid = runningPids.get(directory.getConfigFile(node));
-                long pid = runningPid != null ? runningPid : cluster.startNode(node);
+                long pid = runningPid != null ? runningPid : cluster.startNode(node, "-D" + NodeServer.WARM_UP_FIRST_PROPERTY + "=true");
                 pids.put(node, pid);
                 entries.add(entry.withProcess(pid, directory.getDataDirectory(node), jvms.createCommand(node)));
                 cluster.checkNodesAlive();

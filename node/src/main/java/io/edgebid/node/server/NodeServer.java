@@ -60,6 +60,9 @@ public final class NodeServer {
     /** In the logging context while the in-memory sites of the warm-up start. Their lines concern no operator. */
     public static final String WARM_UP_LOG_KEY = "warm_up";
 
+    /** The laboratory sets it for a city's first start, since a benchmark must not begin during the warm-up. */
+    public static final String WARM_UP_FIRST_PROPERTY = "edgebid.warmUpFirst";
+
     private static final Logger LOG = LoggerFactory.getLogger(NodeServer.class);
 
     private static final int CLOSE_TIMEOUT_SECONDS = 5;
@@ -179,21 +182,21 @@ public final class NodeServer {
     }
 
     /**
-     * Returns after the warm-up. A node that restarts serves during most of that, since its site and its tasks are waiting
-     * for it (journal/server-jvm.md).
+     * Returns after the warm-up. The node serves during most of that, since its site may be waiting for it, also if its disk
+     * is empty (journal/server-jvm.md).
      */
     public void start() {
-        boolean restarted = dataDirectory.wasUsedBefore();
+        boolean servingEarly = dataDirectory.wasUsedBefore() || !Boolean.getBoolean(WARM_UP_FIRST_PROPERTY);
         if (Boolean.getBoolean("edgebid.initializeClasses")) {
             ProtocolClasses.initializeAll();
         }
         var _ = ProtocolWarmUp.exerciseProtocol(settings.policy(), plugin, () -> {
-            if (restarted) {
+            if (servingEarly) {
                 startServing();
             }
             ApiWarmUp.exerciseRequestPath(apiTls);
         });
-        if (!restarted) {
+        if (!servingEarly) {
             startServing();
         }
     }
