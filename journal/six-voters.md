@@ -118,6 +118,11 @@ We repeated these on 8 cores with [deferred followers](deferred-followers.md), a
 | A power cut; two voters do not boot, and a third has an old log | It served 0.2 s after its last node listened. No `continue` task at another site stopped |
 | The leader and two other voters get SIGTERM | They exited within 2.8 s. No `unknown`, the slowest answer in 181 ms, and their 46 tasks lost no work |
 
+## The first placement after a power cut
+
+Question for ten virtual machines: with real loss of unsynced writes, two dead voters and a stale disk, is the first placement within 5 s of the nodes' listening, and is every acknowledged one kept?
+One host cannot drop the writes, and its nodes would share processors while they compile.
+
 ## Shutdowns that would end the quorum
 
 SIGTERM to three of six voters stopped a site of ten, since a voter was replaced only 5 s after its exit. Each replication message now says whether its sender shuts down.

@@ -23,15 +23,20 @@ class City:
         self.events: list[dict] = []
 
     def send_request(self, site: str, method: str, path: str, body: dict | None = None) -> dict:
-        url = next(node["api_url"] for node in self.manifest["nodes"] if node["site"] == site)
-        connection = http.client.HTTPConnection(url.removeprefix("http://"), timeout=TIMEOUT_S)
+        return self.send_node_request(next(node for node in self.manifest["nodes"] if node["site"] == site), method, path, body)
+
+    def send_node_request(self, node: dict, method: str, path: str, body: dict | None = None) -> dict:
+        connection = http.client.HTTPConnection(node["api_url"].removeprefix("http://"), timeout=TIMEOUT_S)
         connection.request(method, path, body and json.dumps(body), {"Authorization": "Bearer " + self.manifest["token"]})
         return json.load(connection.getresponse())
 
+    @staticmethod
+    def create_task(id: str) -> dict:
+        return {"id": id, "kind": "camera", "model": "quick", "accelerator_slots": 1, "memory_mib": 64, "uplink_mbps": 1, "latency_limit_ms": 100}
+
     def submit_tasks(self, site: str, ids: list[str], **fields: object) -> None:
-        task = {"kind": "camera", "model": "quick", "accelerator_slots": 1, "memory_mib": 64, "uplink_mbps": 1, "latency_limit_ms": 100}
         with ThreadPoolExecutor(8) as pool:
-            for answer in pool.map(lambda id: self.send_request(site, "POST", "/v1/tasks", {**task, "id": id, **fields}), ids):
+            for answer in pool.map(lambda id: self.send_request(site, "POST", "/v1/tasks", {**self.create_task(id), **fields}), ids):
                 assert answer.get("outcome") == "placed", answer
 
     def read_times(self, event: str, ids: list[str], start_s: float) -> dict[str, float]:

@@ -182,6 +182,11 @@ public final class SiteController implements OriginController {
         components.workers.setPreviousLeader(node);
     }
 
+    /** See {@link io.edgebid.core.lease.WorkerLeases#setPreviousLeaderEndNanos}. */
+    public void setPreviousLeaderEndNanos(long endNanos) {
+        components.workers.setPreviousLeaderEndNanos(endNanos);
+    }
+
     /** A dial to the node has failed, so its machines take no tasks until it reports again. */
     public void handleDisconnection(int node, long nowNanos) {
         advanceTime(nowNanos);

@@ -42,14 +42,14 @@ public final class WorkerLeases {
     private final WorkerCapabilities capabilities;
     private final ShutdownMonitor shutdowns;
     private int previousLeader = -1;
+    private long previousLeaderEndNanos;
 
     public WorkerLeases(LeaderContext context, Quorum quorum, SiteLeaseHolder siteLeases) {
         this.context = context;
-
+        this.previousLeaderEndNanos = context.getStartNanos();
         this.siteLeases = siteLeases;
         for (Machine machine : context.getSite().machines()) {
-            WorkerSession session = sessionsByNode.computeIfAbsent(
-                    machine.node(), node -> new WorkerSession(node, context.getStartNanos()));
+            WorkerSession session = sessionsByNode.computeIfAbsent(machine.node(), WorkerSession::new);
             session.machines.add(sessionsByMachine.size());
             sessionsByMachine.add(session);
         }
@@ -117,10 +117,21 @@ public final class WorkerLeases {
         previousLeader = node;
     }
 
-    /** Returns whether a live worker may still be about to report to this leader for the first time. */
-    public boolean isAwaitingFirstReports() {
-        return context.getAge(context.getStartNanos()) <= REPORT_TIMEOUT
-                && sessionsByNode.values().stream().anyMatch(this::isAwaitingFirstReport);
+    /** Notes that no earlier leader has granted a lease since {@code endNanos}, as when the whole site was down. */
+    public void setPreviousLeaderEndNanos(long endNanos) {
+        previousLeaderEndNanos = endNanos;
+    }
+
+    /**
+     * Returns whether this leader does not know all of its room yet: a live worker may be about to report for the first time, or
+     * all have restarted and wait for their earlier leases to end.
+     */
+    public boolean isAwaitingWorkers() {
+        long termNanos = context.getAge(context.getStartNanos());
+        return (termNanos <= REPORT_TIMEOUT && sessionsByNode.values().stream().anyMatch(this::isAwaitingFirstReport))
+                || (termNanos <= Timing.addDrift(Timing.WORKER_LEASE) + Timing.TICK_INTERVAL
+                        && sessionsByNode.values().stream().noneMatch(session -> session.registered)
+                        && countUnreportedNodes() < sessionsByNode.size());
     }
 
     /** A change of term is no evidence against a worker with a lease, so that has as long as under the previous leader. */
@@ -286,13 +297,18 @@ public final class WorkerLeases {
                         || context.getAge(session.unansweredSinceNanos) < Timing.WORKER_HEARTBEAT_INTERVAL);
     }
 
-    /** A leader that was paused first gives its workers time to report, so that their tasks restart where they are. */
+    /**
+     * A leader that is new, or was paused, first gives a silent worker time to report, so that its tasks restart where they are
+     * and from the states that it has saved.
+     */
     private boolean hasLapsed(WorkerSession session) {
         if (session.registered && session.released) {
             return true;
         }
-        return context.getAge(session.grantNanos) > Timing.addDrift(Timing.WORKER_LEASE)
-                && context.getObservedAge(Timing.NEVER) > REPORT_TIMEOUT
+        boolean restarted = !session.registered && context.getAge(session.reportReceiptNanos) < REPORT_TIMEOUT;
+        long inheritedGrantNanos = restarted ? previousLeaderEndNanos : context.getStartNanos();
+        return context.getAge(Math.max(session.grantNanos, inheritedGrantNanos)) > Timing.addDrift(Timing.WORKER_LEASE)
+                && (restarted || context.getObservedAge(Timing.NEVER) > REPORT_TIMEOUT)
                 && !awaitsSavedExecutions(session)
                 && context.getLedger().findWorker(session.node) != null;
     }

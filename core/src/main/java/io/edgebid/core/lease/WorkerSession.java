@@ -56,14 +56,14 @@ final class WorkerSession {
     long reportSentNanos;
     long reportReceiptNanos = Timing.NEVER;
     long unansweredSinceNanos = Timing.NEVER;
-    long grantNanos;
+    /** Of this leader's latest grant. */
+    long grantNanos = Timing.NEVER;
     boolean renewalDue;
     /** Since when the worker has reported saved executions, or {@link Timing#NEVER}. */
     long savedSinceNanos = Timing.NEVER;
 
-    WorkerSession(int node, long grantNanos) {
+    WorkerSession(int node) {
         this.node = node;
-        this.grantNanos = grantNanos;
     }
 
     boolean isLeaving() {

@@ -85,7 +85,7 @@ public final class Bidder {
     }
 
     public void handleAnnouncement(String origin, Announcement announcement) {
-        if (announcement.getLastResort() && capacityPolicy.isAwaitingFirstReports()) {
+        if (announcement.getLastResort() && capacityPolicy.isAwaitingWorkers()) {
             // No other site takes the task, and this leader does not know all of its room yet.
             context.schedule(Timing.TIMER_RESOLUTION, () -> handleAnnouncement(origin, announcement));
             return;

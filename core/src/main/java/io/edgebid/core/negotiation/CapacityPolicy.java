@@ -174,9 +174,9 @@ public final class CapacityPolicy {
         return selector.getRestores();
     }
 
-    /** See {@link WorkerLeases#isAwaitingFirstReports}. */
-    boolean isAwaitingFirstReports() {
-        return workers.isAwaitingFirstReports();
+    /** See {@link WorkerLeases#isAwaitingWorkers}. */
+    boolean isAwaitingWorkers() {
+        return workers.isAwaitingWorkers();
     }
 
     private boolean lacksModel(int machine, TaskSpec spec) {

@@ -272,7 +272,7 @@ public final class SiteFinder {
 
     /** A new leader does not know all of its room yet, so it tries a task that it has declined again before it gives up. */
     private void awaitWorkerReports(SiteSearch open, Runnable onDeclined) {
-        if (open.localDecline == null || !workers.isAwaitingFirstReports()) {
+        if (open.localDecline == null || !workers.isAwaitingWorkers()) {
             onDeclined.run();
             return;
         }

@@ -57,6 +57,20 @@ class WorkerLeasesTest implements Quorum {
         assertThat(workers.listLapsedMachines()).containsExactly(0);
     }
 
+    @Test
+    void restartedWorkerWaitsForALeaseThatBeganAtThePreviousLeadersEnd() {
+        WorkerLeases successor = new WorkerLeases(context, this, new SiteLeaseHolder(context));
+        long endNanos = context.getNowNanos() - Timing.WORKER_LEASE + Timing.WORKER_HEARTBEAT_INTERVAL;
+        successor.setPreviousLeaderEndNanos(endNanos);
+        assertThat(successor.handleReport(0, WorkerReport.newBuilder().setIncarnation(2).build())).isFalse();
+
+        advanceTimeTo(endNanos + (long) (1.02 * Timing.WORKER_LEASE));
+        assertThat(successor.listLapsedMachines()).isEmpty();
+
+        advanceTimeTo(endNanos + (long) (1.1 * Timing.WORKER_LEASE));
+        assertThat(successor.listLapsedMachines()).containsExactly(0);
+    }
+
     /** In ticks, since a leader takes a longer step for its own pause. */
     private void advanceTimeTo(long endNanos) {
         while (context.getNowNanos() < endNanos) {

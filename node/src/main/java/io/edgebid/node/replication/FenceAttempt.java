@@ -86,6 +86,17 @@ final class FenceAttempt {
         }
     }
 
+    /**
+     * Returns when the last acceptor left its group, or started. They share an intact disk with every quorum, so no earlier leader
+     * has been confirmed since.
+     */
+    long findQuorumEndNanos() {
+        return peers.listPeers().stream()
+                .filter(peer -> acceptorsByNode.containsValue(peer.endpoint()))
+                .mapToLong(peer -> peer.receivedNanos() - peer.status().getOutsideGroupNanos())
+                .reduce(local.getMembershipEndNanos(), Math::max);
+    }
+
     /** A node that has not accepted gets incarnation 0, which no process has, so the new leader replaces it. */
     Member getMember(int node) {
         return acceptorsByNode.getOrDefault(node, new Endpoint(node, 0)).encode();

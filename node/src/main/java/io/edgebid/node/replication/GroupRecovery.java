@@ -151,7 +151,7 @@ final class GroupRecovery {
             attempt = null;
         }
         if (attempt != null && attempt.isCurrent() && attempt.advanceAttempt(quorum)) {
-            foundGroup(quorum.createMembership(attempt::getMember));
+            foundGroup(quorum, attempt, quorum.createMembership(attempt::getMember));
         } else if (nowNanos - stallStartNanos > STALL_TIMEOUT_NANOS
                 || (!isProposing() && isDiscoveryComplete(nowNanos) && !hasLiveQuorum())) {
             proposeFence(quorum);
@@ -235,7 +235,7 @@ final class GroupRecovery {
         attempt = new FenceAttempt(local, peers);
         stallStartNanos = local.getLoop().nanoTime();
         if (quorum.getPresentNodes().size() == 1) {
-            foundGroup(quorum.createMembership(this::getMember));
+            foundGroup(quorum, attempt, quorum.createMembership(this::getMember));
         } else {
             sendRequests();
         }
@@ -249,7 +249,7 @@ final class GroupRecovery {
         }
     }
 
-    private void foundGroup(Membership membership) {
+    private void foundGroup(RecoveryQuorum quorum, FenceAttempt accepted, Membership membership) {
         LOGGER.info(
                 "{} starts group {} with voters {}",
                 local.getId(),
@@ -261,7 +261,8 @@ final class GroupRecovery {
                             + " that it has forgotten have stopped, and raises its fencing tokens",
                     local.getId());
         }
-        local.foundGroup(membership);
+        // Absent nodes may still be a quorum of the old group after a forced recovery.
+        local.foundGroup(membership, quorum.mayLoseEntries() ? Long.MAX_VALUE : accepted.findQuorumEndNanos());
         searching = false;
     }
 

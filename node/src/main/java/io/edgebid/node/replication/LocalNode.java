@@ -52,6 +52,8 @@ final class LocalNode {
     private GroupSize targetSize;
     private long withdrawnUntilNanos = Long.MIN_VALUE;
     private boolean leaving;
+    /** No incarnation of this disk has acknowledged anything since then, unless {@link #member} is set. */
+    private long membershipEndNanos;
 
     LocalNode(
             NodeId id,
@@ -72,6 +74,7 @@ final class LocalNode {
         this.store = new LogStore(platform.disk(), loop);
         this.endpoint = drawEndpoint(id, platform);
         this.voters = maxSize.chooseVoters(site);
+        this.membershipEndNanos = loop.nanoTime();
     }
 
     private static Endpoint drawEndpoint(NodeId id, Platform platform) {
@@ -115,24 +118,24 @@ final class LocalNode {
         }
     }
 
-    /** Starts the group of the accepted fence from the stored log. */
-    void foundGroup(Membership firstMembership) {
+    /** Starts the group of the accepted fence from the stored log. No earlier group has had a quorum since {@code quorumEndNanos}. */
+    void foundGroup(Membership firstMembership, long quorumEndNanos) {
         Endpoint founder = endpoint;
         store.startLoading(log -> {
             // Another fence starts a new incarnation.
             if (endpoint.equals(founder) && member == null) {
-                startFounder(log.get(), firstMembership);
+                startFounder(log.get(), firstMembership, quorumEndNanos);
             }
         });
     }
 
-    private void startFounder(LogStore.StoredLog log, Membership firstMembership) {
+    private void startFounder(LogStore.StoredLog log, Membership firstMembership, long quorumEndNanos) {
         boolean groupCommitted =
                 commitPoint.getPosition().getGroup().equals(store.getPosition().getGroup());
         runOrWithdraw(() -> {
             SnapshotEntry snapshot = ReplicaStateMachine.createFirstSnapshot(
                     replica, log, groupCommitted, firstMembership, GroupSize.decode(fence.getGroup()), loop.nanoTime());
-            RaftMember founder = RaftMember.createFounder(this, fence.getGroup(), snapshot);
+            RaftMember founder = RaftMember.createFounder(this, fence.getGroup(), snapshot, quorumEndNanos);
             member = founder;
             // In this order, a node that cannot install the snapshot does not make its log the newest.
             founder.start();
@@ -211,6 +214,7 @@ final class LocalNode {
         if (member != null) {
             member.close();
             member = null;
+            membershipEndNanos = loop.nanoTime();
         }
         store.closeLog();
         endpoint = drawEndpoint(id, platform);
@@ -341,7 +345,7 @@ final class LocalNode {
             status.setStoppedVoter(stoppedVoter).setFinalPosition(finalPosition);
         }
         return member == null
-                ? status
+                ? status.setOutsideGroupNanos(Math.max(0, loop.nanoTime() - membershipEndNanos))
                 : status.setGroup(member.getGroup()).setTermUncommitted(!member.hasCommittedTerm());
     }
 
@@ -390,6 +394,10 @@ final class LocalNode {
     @Nullable
     RaftMember getMember() {
         return member;
+    }
+
+    long getMembershipEndNanos() {
+        return membershipEndNanos;
     }
 
     Fence getFence() {

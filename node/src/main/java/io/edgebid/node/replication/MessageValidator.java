@@ -93,6 +93,7 @@ final class MessageValidator {
         checkGroup(status.getGroup(), 0);
         checkPosition(status.getPosition());
         checkPosition(status.getFinalPosition());
+        checkCounter("outside_group_nanos", status.getOutsideGroupNanos());
         checkPosition(status.getMinForcedPosition());
         checkGroup(status.getFence().getGroup(), 0);
         checkPosition(status.getFence().getPosition());

@@ -71,6 +71,9 @@ final class RaftMember {
 
     private @Nullable Endpoint latestVoter;
     private long leadershipNanos;
+    /** Known only to a founder, and only in its group's first term. */
+    private long previousQuorumEndNanos = Long.MAX_VALUE;
+
     private long nextTransferNanos;
     private long previousCommitIndex;
 
@@ -105,7 +108,7 @@ final class RaftMember {
     }
 
     /** Creates the only member that has the group's first snapshot, and so the only one that can be elected at first. */
-    static RaftMember createFounder(LocalNode local, GroupId group, SnapshotEntry snapshot) {
+    static RaftMember createFounder(LocalNode local, GroupId group, SnapshotEntry snapshot, long previousQuorumEndNanos) {
         Endpoint self = local.getEndpoint();
         RestoredRaftState state = new RestoredRaftState(
                 MODELS.createRaftEndpointPersistentStateBuilder()
@@ -117,7 +120,9 @@ final class RaftMember {
                 MODELS.createRaftTermPersistentStateBuilder().setTerm(0).build(),
                 snapshot,
                 List.of());
-        return new RaftMember(local, group, RaftNode.newBuilder().setRestoredState(state));
+        RaftMember founder = new RaftMember(local, group, RaftNode.newBuilder().setRestoredState(state));
+        founder.previousQuorumEndNanos = previousQuorumEndNanos;
+        return founder;
     }
 
     /** Creates a member with an empty log. It starts no election until its log says that it is a voter. */
@@ -228,7 +233,10 @@ final class RaftMember {
                 (_, failure) -> local.getLoop().runGuarded(() -> onCompleted.accept(failure == null)));
     }
 
-    void onNewTermApplied(int term) {
+    void onNewTermApplied(long index, int term) {
+        if (index > ReplicaStateMachine.FIRST_INDEX + 1) {
+            previousQuorumEndNanos = Long.MAX_VALUE;
+        }
         if (isRaftLeader() && term == getState().term()) {
             leadershipTerm = term;
             leadershipNanos = local.getLoop().nanoTime();
@@ -452,6 +460,10 @@ final class RaftMember {
 
     int getLeadershipTerm() {
         return leadershipTerm;
+    }
+
+    long getPreviousLeaderEndNanos() {
+        return Math.min(leadershipNanos, previousQuorumEndNanos);
     }
 
     GroupId getGroup() {

@@ -115,7 +115,7 @@ final class ReplicaStateMachine implements StateMachine, InternalCommitAware {
             case Operation.NewTerm newTerm -> {
                 replica.applyNewTerm(newTerm.groupEpoch());
                 onInternalCommit(index);
-                member.onNewTermApplied(
+                member.onNewTermApplied(index,
                         member.getState().log().getLogEntry(index).getTerm());
             }
         }

@@ -55,6 +55,12 @@ public interface ReplicatedLog extends Quorum {
     /** Uses the nodes that {@code site} now has. */
     void replaceSite(Site site);
 
+    /**
+     * Returns a time after which no earlier leader can have started an append or confirmation that succeeds. It precedes the
+     * current term only after a recovery. Only called while leading.
+     */
+    long getPreviousLeaderEndNanos();
+
     /** If this node leads, ends its term and starts an election at once, which it normally wins. */
     void restartTerm();
 

@@ -361,6 +361,11 @@ public final class SiteLog implements ReplicatedLog {
     }
 
     @Override
+    public long getPreviousLeaderEndNanos() {
+        return findMember().orElseThrow().getPreviousLeaderEndNanos();
+    }
+
+    @Override
     public void restartTerm() {
         loop.execute(() -> {
             RaftMember member = local.getMember();

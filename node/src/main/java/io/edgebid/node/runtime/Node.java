@@ -424,6 +424,7 @@ public final class Node implements NodeService, PausableNode, FrameReceiver {
                     forwarder.getLeaderContactNanos(),
                     log,
                     platform.wallClock()::millis);
+            controller.setPreviousLeaderEndNanos(log.getPreviousLeaderEndNanos());
             NodeId previousLeader = leaders.getLeader();
             if (previousLeader != null && !previousLeader.equals(settings.id())) {
                 controller.setPreviousLeader(previousLeader.index());

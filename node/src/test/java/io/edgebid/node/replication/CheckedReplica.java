@@ -90,10 +90,16 @@ final class CheckedReplica implements Replica {
 
     void confirmLeadership(Runnable onConfirmed) {
         long highestTerm = site.highestTerm;
+        long startNanos = site.nowNanos;
         inFlightCount++;
         node.log.confirmLeadership(() -> {
             completeRequest();
             requireThat(term >= highestTerm, "a deposed leader was confirmed");
+            site.latestConfirmationNanos = Math.max(site.latestConfirmationNanos, startNanos);
+            requireThat(
+                    site.previousLeaderEndNanosByTerm.tailMap(term, false).values().stream()
+                            .allMatch(endNanos -> startNanos <= endNanos),
+                    "a leader was confirmed after a later leader's getPreviousLeaderEndNanos");
             onConfirmed.run();
         });
     }
@@ -177,6 +183,9 @@ final class CheckedReplica implements Replica {
         inFlightCount = 0;
         site.highestTerm = Math.max(site.highestTerm, term);
         site.leadershipCount++;
+        long endNanos = node.log.getPreviousLeaderEndNanos() - node.clockOffsetNanos;
+        requireThat(site.latestConfirmationNanos <= endNanos, "getPreviousLeaderEndNanos precedes a confirmation");
+        site.previousLeaderEndNanosByTerm.put(term, endNanos);
     }
 
     @Override

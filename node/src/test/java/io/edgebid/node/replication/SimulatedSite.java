@@ -12,10 +12,12 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.PriorityQueue;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
 import java.util.function.UnaryOperator;
@@ -50,6 +52,10 @@ final class SimulatedSite {
     double duplicationRate;
     double longDelayRate;
     long highestTerm;
+    /** When the latest successful confirmation of a leader began. */
+    long latestConfirmationNanos = Long.MIN_VALUE;
+
+    final NavigableMap<Long, Long> previousLeaderEndNanosByTerm = new TreeMap<>();
     long leadershipCount;
     long messageCount;
     long syncCount;
