@@ -37,8 +37,13 @@ The camera example's image, with a layer of 64 MiB, went to sites of five and th
 A tracker's state of 4 MiB kept its checksum through an offload and a return, with 55 and 45 ms between the lines of its stop and its start.
 After SIGSTOP to the node that ran it, the kernel killed the tracker's container in 2.3 s, and the task had its next token after 3.8 s. `ModelCommandTest` requires that order.
 
-`tools/measure/time-image` gave an image of 1 GiB to ten nodes on one disk in 76 s, in one run. None of 50 other tasks stopped. Submissions meanwhile took 15 ms at the median, 615 ms at p99 and at most 1.4 s, probably because ten nodes wrote 20 GiB beside their logs.
-That run ended before it counted the registry's bytes, and a second one on 4 cores reached its time limit. So one crossing is shown only for 64 MiB, and for three nodes in `ModelCommandTest`. The tool's last two steps have not yet run.
+`tools/measure/time-image` gave an image of 1 GiB to ten nodes on one disk and 8 cores in 64 s, and **the registry sent 1,025 MiB**. A container was then ready on each machine in 0.2 s, and none of 50 other tasks had stopped.
+Submissions meanwhile took 25 ms at the median, 447 ms at p99 and at most 793, against 14, 19 and 25 before, probably because ten nodes wrote 20 GiB beside their logs on one disk.
+An earlier run took 76 s, with a p99 of 615 ms, and ended before it had counted the registry's bytes.
+
+We then followed the documents on an installed city of two sites: each token role, an image with an artifact, a second version, a wrong digest, device memory and types, logs, and a pipeline on the control socket.
+One defect showed. Every machine downloaded an artifact with a wrong digest for itself, and again at each retry: 12 downloads by six machines in the first seconds. A site of 40 would have fetched a mistyped model's weights 40 times every 5 minutes.
+The machine that got the wrong content now says so to the others, which fail without a download until it has tried again. Other failures still pass the turn on, since they may be one machine's.
 
 `model delete` deleted a model at each site that had no task of it, and those then declined the other sites' tasks. It now lists all sites first.
 

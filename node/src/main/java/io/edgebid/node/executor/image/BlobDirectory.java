@@ -20,6 +20,14 @@ final class BlobDirectory {
 
     private final Path root;
 
+    static final class DigestMismatchException extends IOException {
+        private static final long serialVersionUID = 1;
+
+        DigestMismatchException(String expected, String actual) {
+            super("expected the SHA-256 digest " + expected + ", got " + actual);
+        }
+    }
+
     BlobDirectory(Path root) {
         this.root = root;
     }
@@ -67,7 +75,7 @@ final class BlobDirectory {
         String actual = HexFormat.of().formatHex(digest.digest());
         if (!actual.equals(sha256)) {
             Files.delete(file);
-            throw new IOException("expected the SHA-256 digest " + sha256 + ", got " + actual);
+            throw new DigestMismatchException(sha256, actual);
         }
         // A task of another user reads an artifact through a mount of this file.
         Files.setPosixFilePermissions(file, PosixFilePermissions.fromString("r--r--r--"));

@@ -1,6 +1,7 @@
 package io.edgebid.node.executor.image;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import io.edgebid.core.proto.ContentState;
 import io.edgebid.core.proto.NodeCall;
@@ -68,6 +69,12 @@ public final class SiteFetcher {
                 }
             }
             finalState = ContentState.CONTENT_STATE_STORED;
+        } catch (IOException e) {
+            // Every other node would download the same wrong content, at each of its retries.
+            if (requireNonNullElse(e.getCause(), e) instanceof BlobDirectory.DigestMismatchException) {
+                finalState = ContentState.CONTENT_STATE_MISMATCHED;
+            }
+            throw e;
         } finally {
             setState(content.getId(), finalState);
             Programs.deleteTree(directory);
@@ -75,7 +82,7 @@ public final class SiteFetcher {
     }
 
     /** Returns false once it is this node's turn to fetch it. */
-    private boolean pullFromSite(Content content, SitePeers peers, Path directory) throws InterruptedException {
+    private boolean pullFromSite(Content content, SitePeers peers, Path directory) throws IOException, InterruptedException {
         Set<Integer> failedNodes = new HashSet<>();
         for (int quietCount = 0; ; Thread.sleep(ROUND_INTERVAL)) {
             Map<Integer, CompletableFuture<NodeCall>> replies = new HashMap<>();
@@ -85,6 +92,7 @@ public final class SiteFetcher {
             List<Integer> nodes = new ArrayList<>(replies.keySet());
             Collections.shuffle(nodes);
             boolean waits = false;
+            int mismatchedNode = -1;
             for (int node : nodes) {
                 ContentState state = requireNonNull(replies.get(node)).join().getContentState();
                 if (state == ContentState.CONTENT_STATE_STORED && !failedNodes.contains(node)) {
@@ -95,6 +103,11 @@ public final class SiteFetcher {
                 }
                 waits |= state == ContentState.CONTENT_STATE_FETCHING
                         || (state == ContentState.CONTENT_STATE_NEEDED && node < peers.getOwnIndex());
+                mismatchedNode = state == ContentState.CONTENT_STATE_MISMATCHED ? node : mismatchedNode;
+            }
+            if (mismatchedNode >= 0 && !waits) {
+                throw new IOException("the source sent machine %d content with another SHA-256 digest than %s"
+                        .formatted(mismatchedNode, content.getId()));
             }
             synchronized (this) {
                 quietCount = contestedIds.remove(content.getId()) || waits ? 0 : quietCount + 1;

@@ -48,13 +48,30 @@ class SiteFetcherTest {
     @Test
     void siteFetchesOnceAlthoughItsFirstAttemptFails() throws Exception {
         try (ExecutorService threads = Executors.newCachedThreadPool()) {
-            List<Future<Boolean>> results = threads.invokeAll(IntStream.range(0, NODE_COUNT)
-                    .<Callable<Boolean>>mapToObj(node -> () -> fetchContent(node, /* failingFetchCount= */ 1))
-                    .toList());
+            List<Future<Boolean>> results = fetchOnAllNodes(threads, /* failingFetchCount= */ 1);
 
             assertThat(results)
                     .filteredOn(result -> result.state() == Future.State.SUCCESS)
                     .hasSize(NODE_COUNT - 1);
+        }
+        assertThat(sourceFetchCount).hasValue(2);
+    }
+
+    @Test
+    void siteFetchesWrongContentOnceAndAcceptsItsCorrection() throws Exception {
+        data[0]++;
+        try (ExecutorService threads = Executors.newCachedThreadPool()) {
+            List<Future<Boolean>> results = fetchOnAllNodes(threads, /* failingFetchCount= */ 0);
+
+            assertThat(results).allSatisfy(result -> assertThat(result.exceptionNow()).hasMessageContainingAll("SHA-256 digest", sha256));
+            assertThat(sourceFetchCount).hasValue(1);
+
+            data[0]--;
+            // The node that got the wrong content may retry after all others.
+            for (int round = 0; round < 2; round++) {
+                results = fetchOnAllNodes(threads, /* failingFetchCount= */ 0);
+            }
+            assertThat(results).allMatch(result -> result.state() == Future.State.SUCCESS);
         }
         assertThat(sourceFetchCount).hasValue(2);
     }
@@ -85,6 +102,12 @@ class SiteFetcherTest {
 
         store.collectGarbage(List::of);
         assertThat(getBlobs(0).getBlob(sha256)).doesNotExist();
+    }
+
+    private List<Future<Boolean>> fetchOnAllNodes(ExecutorService threads, int failingFetchCount) throws InterruptedException {
+        return threads.invokeAll(IntStream.range(0, NODE_COUNT)
+                .<Callable<Boolean>>mapToObj(node -> () -> fetchContent(node, failingFetchCount))
+                .toList());
     }
 
     private BlobDirectory getBlobs(int node) {
