@@ -27,5 +27,13 @@ The tmpfs was sized from the first task, so a camera of 512 MiB crashed the serv
 
 The development host has the controllers only in version 1. `tools/test/cgroup-vm` runs `ProcessLimitsTest` on Debian's kernel 6.1 under QEMU, as a service of systemd 252 with `Delegate=yes`, where it passes.
 
-The generated unit itself has not run with the controllers. Under emulation the node's warm-up did not end in 150 s, and a second attempt ended with a crash of the emulated JVM. No test measures the processor shares.
-The case to try first on a real host is a restart after SIGKILL, when the unit's cgroup already has its controllers enabled for its children.
+It then installs the archive, and runs a node as the user `edgebid` under the unit of `city init`, without its `edgebid tune` and with one round of warm-up. Two earlier attempts had failed: the whole warm-up did not end in 150 s,
+and the emulated JVM once crashed with `-cpu max`. The guest now has a processor without AVX. With KVM it did not boot on the development host, which is itself virtual. The run takes 11 minutes.
+
+| After | A task that leaks memory | Processor time of 3 slots against 1, on one processor |
+|---|---|---|
+| The first start | Fails alone, with that reason | 2.96 |
+| SIGKILL, and the restart by systemd | The same | 2.94 |
+| `systemctl restart` | The same | 3.00 |
+
+We had expected the second to fail, since the unit's cgroup has its controllers enabled for its children by then. It did not, and the unit needed no change.
