@@ -85,11 +85,12 @@ A second model added `dark_origin`, `cut_origin`, `failing_witnesses`, `task_lea
 | `X --sites 4 --rate 30 --faults all` | 12, 8 | 3,026 | 10 | **Failed:** findings 5 and 7. P1 to P5 held in 531 processes; longest wait 1,632 ms, at most 3.9 s of work lost |
 | `X --sites 4 --rate 30 --faults shutdown` | 12, 4 | 3,026 | 3 | **Failed on a starved host** (load average 77, steps up to 0.7 s apart): 21 calls without a definite answer, 3 unexplained `started: false`, 3 restarts over 25 s, and finding 7 in 126 reads. No overlap, overcommit or lost state. Not repeated |
 
-5. **Open: a node with an empty disk serves only after its whole warm-up**, which took over 25 s in all five such restarts under `--faults all`, and 31 and 39 s by two logs. One with a stale disk took 4 s. This is finding 3 again.
-   A site of three that was killed as a whole has no leader meanwhile. Next: serve first, as a restarted node does, unless the site is new.
+5. **A node with an empty disk served only after its whole warm-up**, which took over 25 s in all five such restarts under `--faults all`, and 31 and 39 s by two logs. One with a stale disk took 4 s. This is finding 3 again.
+   A site of three that was killed as a whole has no leader meanwhile. It [now serves first](server-jvm.md#a-restart).
 6. **Open, seen once: a failover task restarted after 15.4 s, from a state 10.8 s old**, with no `checkpoint_error`. A witness's node had been killed 0.4 s before the origin. Two other large states were 9.2 and 9.4 s old, and small ones 4.3 s.
    By reading, that node had their only current copy outside the origin, which is a documented limit. Next: repeat it in the simulator, and store such states at two witnesses.
 7. **`api.duration_not_carried`**, in 9 reads on 8 cores. In the example that was read, a task of 0.2 s ended 0.5 s after it was ready, while three nodes warmed up. That rule needs spare cores.
+   It is no defect. On cores of their own, eight such tasks got their SIGTERM after 222 to 304 ms, which is the step of 0.1 s. A longer step counts as at most 0.2 s, since a node cannot know that its task worked during its own stall, and must never complete it early.
 
 The review of tests found three gaps, all closed: a passing case of `FailureDetectorTest` had become an expected failure, no test ran the failover seeds, and a failover in `OutageTest` got no retry.
 The exception that lets a one-task command answer `preparing` behind two other launches applied to 12 of 70 moves in one session, so single moves are still checked.

@@ -62,7 +62,6 @@ That was not measured again. The next step is to train on a small city of `metro
 
 A node warmed up before it listened, for over 9 s. A voter that restarts leaves its site one failure from an outage for that long, and a machine's tasks wait for it.
 It now runs one round of the warm-up, which loads the protocol's classes outside the event loop, then serves, and does the rest on its main thread.
-A first start keeps the old order: nothing waits for it, and a benchmark must not begin during it.
 
 Three restarts of a follower each, with the compact options and no cache, on 4 cores of a busy host:
 
@@ -73,4 +72,5 @@ Three restarts of a follower each, with the compact options and no cache, on 4 c
 
 Of the 3 s, the JVM, the configuration and TLS take 1.3 s, the node's construction 0.5 s, and the first round 1.2 s.
 
-A voter that comes back with an empty disk counts as a first start, and needed 25 s on loaded cores. It should serve early too, once a laboratory can ask for the old order.
+A first start at first kept the old order. But a voter that comes back with an empty disk looks the same, and needed 25 to 40 s on loaded cores, for which a restarted site of three had no leader.
+A node cannot tell the two apart before it has asked its peers, so every node now serves early. Only the laboratory's launcher asks for the old order, since a benchmark must not begin during the warm-up.

@@ -93,7 +93,17 @@ Ten virtual machines of 2 cores ran a site of ten in three racks, one of five an
 | 6 voters | 15.6 to 16.3 | 626 to 702; 48 to 55 |
 
 The sites had different hosts, and those differ by more than the sizes do: three voters cannot really be the slowest. Six took about 3 ms longer than five, which may be the hosts too.
-That is no reason to give up a rack and a second machine after a power cut, so sites of six or more have no option for five. `metro` was not run with both sizes.
+That is no reason to give up a rack and a second machine after a power cut, so sites of six or more have no option for five.
+
+`metro-small` then ran with both, alternately, on an otherwise idle host of 32 cores: 08013522, and the same with `GroupSize` limited to five. The options were `--processes-per-site all --idle-s 20`, on tmpfs.
+
+| Each run | Wait p50, ms | Wait p99, ms | Gap p99, ms |
+|---|---|---|---|
+| 5 voters | (833), 132, 131 | (2,062), 322, 355 | (5,444), 134, 172 |
+| 6 voters | 140, 121, 124 | 297, 233, 301 | 123, 92, 125 |
+
+In the first run the hypervisor took 39% of the time, leaders changed, and 65% were placed, with 593 violations. The others placed all, without one.
+Five voters gain nothing that shows beside the runs' spread: the leader sends each entry at once to three followers instead of two, and its time goes elsewhere. `metro` itself was not run with five.
 
 Twice, under 30 clients, every machine lost its unsynced writes, and two voters stayed down. The first time a third had a log from before the load. The second time each disk was capped at 400 operations a second.
 All 2,959 acknowledged submissions and their cancels were there. The site served 3.1 and 1.3 s after its last node began to listen.
@@ -120,8 +130,31 @@ We repeated these on 8 cores with [deferred followers](deferred-followers.md), a
 
 ## The first placement after a power cut
 
-Question for ten virtual machines: with real loss of unsynced writes, two dead voters and a stale disk, is the first placement within 5 s of the nodes' listening, and is every acknowledged one kept?
-One host cannot drop the writes, and its nodes would share processors while they compile.
+Four real power cuts had reads 2.7 to 4.1 s after the nodes listened, but the first placement only after 6.2 to 7.5 s, and refusals as `no_site_within_limit` in between.
+The difference was one rule. A new leader assumed that its predecessor had granted each worker a lease just before its own start, and a restarted worker waits for the lease of its earlier process, which may only be paused.
+So for 3 s every machine counted as full. With no other site in reach, the refusal blamed the latency limit.
+
+| Option | Verdict |
+|---|---|
+| A worker proves that its predecessor is dead, by its disk's lock or a new boot id | Not for an empty or copied disk, whose earlier process may run on another machine |
+| Store the time of each grant | A write for every renewal, and no clock survives the cut |
+| **Each acceptor of the fence says how long it has been in no group** | Chosen. They share an intact disk with every quorum, so no leader was confirmed, and no lease granted, since the last of them left or started |
+
+Only the founder's first term uses that time, and not after a forced recovery. It applies only to a worker whose new process has reported. A silent one keeps 3 s from the leader's start, in which it can still bring its saved states.
+`SiteLogFaultTest` checks the time against every confirmation. While no worker has a lease yet, a request waits, and ends as `deadline_exceeded` if it cannot wait long enough.
+
+The question for a cluster: with real loss of unsynced writes, is the first placement within 5 s, and is every acknowledged one kept? One host cannot drop the writes.
+Eight virtual machines of 2 cores ran a site of ten in three racks, with C1 and simulated tasks, under 14 clients. The leader and another voter, which shared hosts with two standbys, never returned. The builds alternated.
+
+| Seconds after the last node listened | First read | First placement | Refused as `no_site_within_limit` |
+|---|---|---|---|
+| 08013522, one stale disk | 0.5, 0.2, 0.4 | 4.0, 3.4, 3.5 | 32, 30, 40 |
+| **Now** | 0.2, 0.7, 0.4 | **1.3, 1.6, 1.6** | None |
+| The same with an empty disk instead | 0.5 | 1.4 | None |
+| The same as the second, but the dead machines drop connection attempts | 0.5, 0.7 | 1.4, 1.3 | None |
+
+All 7,151 acknowledged tasks were running 4.5 s after the first read. The earlier runs' slow reads did not recur with either build, and their set-up was not kept, so we do not know their cause.
+If another site is down too, the [wait for its reply](../docs/replication.md#after-a-restart-of-a-whole-site) still takes 3 s from the leader's start.
 
 ## Shutdowns that would end the quorum
 
@@ -145,7 +178,7 @@ Without the wait, a forced recovery would resize twice, since the standbys' stat
 
 ## Connections
 
-A city of 120 sites has 7,140 pairs, each with 11 connections, against 9 with three voters. With about 39,000 within sites that is the 117,705 of the [full-size run](full-size-runs.md), 14% more than with three.
+A city of 120 sites has 7,140 pairs, each with 11 connections, against 9 with three voters and 9 with five. With about 39,000 within sites that is the 117,705 of the [full-size run](full-size-runs.md), 14% more than with three.
 That cannot explain a start that took twice as long, so we left them.
 
 ## Open

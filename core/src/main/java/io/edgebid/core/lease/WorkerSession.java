@@ -58,6 +58,7 @@ final class WorkerSession {
     long unansweredSinceNanos = Timing.NEVER;
     /** Of this leader's latest grant. */
     long grantNanos = Timing.NEVER;
+
     boolean renewalDue;
     /** Since when the worker has reported saved executions, or {@link Timing#NEVER}. */
     long savedSinceNanos = Timing.NEVER;

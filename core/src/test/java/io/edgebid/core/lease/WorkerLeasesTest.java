@@ -62,7 +62,9 @@ class WorkerLeasesTest implements Quorum {
         WorkerLeases successor = new WorkerLeases(context, this, new SiteLeaseHolder(context));
         long endNanos = context.getNowNanos() - Timing.WORKER_LEASE + Timing.WORKER_HEARTBEAT_INTERVAL;
         successor.setPreviousLeaderEndNanos(endNanos);
-        assertThat(successor.handleReport(0, WorkerReport.newBuilder().setIncarnation(2).build())).isFalse();
+        assertThat(successor.handleReport(
+                        0, WorkerReport.newBuilder().setIncarnation(2).build()))
+                .isFalse();
 
         advanceTimeTo(endNanos + (long) (1.02 * Timing.WORKER_LEASE));
         assertThat(successor.listLapsedMachines()).isEmpty();

@@ -153,7 +153,9 @@ public final class ClusterLauncher {
             for (ClusterManifest.Node entry : votersFirst) {
                 NodeId node = entry.toNodeId();
                 Long runningPid = runningPids.get(directory.getConfigFile(node));
-                long pid = runningPid != null ? runningPid : cluster.startNode(node, "-D" + NodeServer.WARM_UP_FIRST_PROPERTY + "=true");
+                long pid = runningPid != null
+                        ? runningPid
+                        : cluster.startNode(node, "-D" + NodeServer.WARM_UP_FIRST_PROPERTY + "=true");
                 pids.put(node, pid);
                 entries.add(entry.withProcess(pid, directory.getDataDirectory(node), jvms.createCommand(node)));
                 cluster.checkNodesAlive();

@@ -58,8 +58,6 @@ class PowerCutTest extends AbstractProtocolTest {
         restartNodes(returningNodes);
         city.runUntil(() -> city.getSimulation().findLeader(ORIGIN).isPresent(), 3000);
 
-        assertRefused(
-                city.submitTask(ORIGIN, createTask(TASK)),
-                RefusalReason.REFUSAL_REASON_DEADLINE_EXCEEDED);
+        assertRefused(city.submitTask(ORIGIN, createTask(TASK)), RefusalReason.REFUSAL_REASON_DEADLINE_EXCEEDED);
     }
 }

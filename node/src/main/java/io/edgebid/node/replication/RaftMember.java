@@ -108,7 +108,8 @@ final class RaftMember {
     }
 
     /** Creates the only member that has the group's first snapshot, and so the only one that can be elected at first. */
-    static RaftMember createFounder(LocalNode local, GroupId group, SnapshotEntry snapshot, long previousQuorumEndNanos) {
+    static RaftMember createFounder(
+            LocalNode local, GroupId group, SnapshotEntry snapshot, long previousQuorumEndNanos) {
         Endpoint self = local.getEndpoint();
         RestoredRaftState state = new RestoredRaftState(
                 MODELS.createRaftEndpointPersistentStateBuilder()

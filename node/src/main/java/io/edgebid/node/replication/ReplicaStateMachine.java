@@ -115,8 +115,8 @@ final class ReplicaStateMachine implements StateMachine, InternalCommitAware {
             case Operation.NewTerm newTerm -> {
                 replica.applyNewTerm(newTerm.groupEpoch());
                 onInternalCommit(index);
-                member.onNewTermApplied(index,
-                        member.getState().log().getLogEntry(index).getTerm());
+                member.onNewTermApplied(
+                        index, member.getState().log().getLogEntry(index).getTerm());
             }
         }
     }

@@ -82,7 +82,8 @@ public final class SiteFetcher {
     }
 
     /** Returns false once it is this node's turn to fetch it. */
-    private boolean pullFromSite(Content content, SitePeers peers, Path directory) throws IOException, InterruptedException {
+    private boolean pullFromSite(Content content, SitePeers peers, Path directory)
+            throws IOException, InterruptedException {
         Set<Integer> failedNodes = new HashSet<>();
         for (int quietCount = 0; ; Thread.sleep(ROUND_INTERVAL)) {
             Map<Integer, CompletableFuture<NodeCall>> replies = new HashMap<>();

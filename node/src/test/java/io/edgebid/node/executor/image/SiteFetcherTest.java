@@ -63,7 +63,9 @@ class SiteFetcherTest {
         try (ExecutorService threads = Executors.newCachedThreadPool()) {
             List<Future<Boolean>> results = fetchOnAllNodes(threads, /* failingFetchCount= */ 0);
 
-            assertThat(results).allSatisfy(result -> assertThat(result.exceptionNow()).hasMessageContainingAll("SHA-256 digest", sha256));
+            assertThat(results)
+                    .allSatisfy(result ->
+                            assertThat(result.exceptionNow()).hasMessageContainingAll("SHA-256 digest", sha256));
             assertThat(sourceFetchCount).hasValue(1);
 
             data[0]--;
@@ -104,7 +106,8 @@ class SiteFetcherTest {
         assertThat(getBlobs(0).getBlob(sha256)).doesNotExist();
     }
 
-    private List<Future<Boolean>> fetchOnAllNodes(ExecutorService threads, int failingFetchCount) throws InterruptedException {
+    private List<Future<Boolean>> fetchOnAllNodes(ExecutorService threads, int failingFetchCount)
+            throws InterruptedException {
         return threads.invokeAll(IntStream.range(0, NODE_COUNT)
                 .<Callable<Boolean>>mapToObj(node -> () -> fetchContent(node, failingFetchCount))
                 .toList());
