@@ -1,5 +1,6 @@
 package io.edgebid.core.policy;
 
+import io.edgebid.core.model.Resources;
 import io.edgebid.core.host.ExecutionSupervisor;
 import io.edgebid.core.leader.LeaderContext;
 import io.edgebid.core.model.Timing;
@@ -51,6 +52,11 @@ public final class CapacityReclaimer {
     private final List<Waiter> waiters = new ArrayList<>();
     private final ScanBudget scanBudget = new ScanBudget();
 
+    // As of the latest review.
+    private long reviewNanos = Timing.NEVER;
+    private Resources reviewedReserved = Resources.ZERO;
+    private boolean reviewRequested;
+
     public CapacityReclaimer(
             LeaderContext context,
             CapacityPolicy capacity,
@@ -72,10 +78,11 @@ public final class CapacityReclaimer {
      * each. Returns whether it started a move.
      */
     public boolean advance(Runnable afterEach) {
-        finder.takeUnplacedSearches().forEach(search -> waiters.add(new Waiter(search, context.getNowNanos())));
-        if (waiters.isEmpty()) {
+        List<SiteSearch> unplaced = finder.takeUnplacedSearches();
+        if (unplaced.isEmpty() && (waiters.isEmpty() || tryDeferReview())) {
             return false;
         }
+        unplaced.forEach(search -> waiters.add(new Waiter(search, context.getNowNanos())));
         waiters.sort(Comparator.comparing(waiter -> waiter.spec, Demand.URGENCY_ORDER));
         claims.clearEvictionClaims();
         List<Plan> plans = new ArrayList<>();
@@ -109,7 +116,23 @@ public final class CapacityReclaimer {
             afterEach.run();
         }
         waiters.removeIf(waiter -> waiter.search.isClosed());
+        reviewNanos = context.getNowNanos();
+        reviewedReserved = context.getLedger().getCapacity().getReserved();
+        reviewRequested = false;
         return moved;
+    }
+
+    /** A busy leader ends thousands of batches a second, few of which change the site's room (journal/origin-loop.md). */
+    private boolean tryDeferReview() {
+        if (context.getAge(reviewNanos) >= Timing.TIMER_RESOLUTION
+                || !context.getLedger().getCapacity().getReserved().equals(reviewedReserved)) {
+            return false;
+        }
+        if (!reviewRequested) {
+            reviewRequested = true;
+            context.requestBatchAt(reviewNanos + Timing.TIMER_RESOLUTION);
+        }
+        return true;
     }
 
     private void startMoves(Waiter waiter, Plan plan) {

@@ -136,6 +136,22 @@ class MakeRoomTest extends AbstractProtocolTest {
     }
 
     @Test
+    void largeSiteMovesItsLeastUrgentTaskFromAnyMachine() {
+        int slotCount = 70;
+        city = CityFixture.builder()
+                .addSite(CitySite.of(ORIGIN, null, 100_000, List.of(new MachineGroup(4, slotCount, 1 << 20))))
+                .addSite(createSiteWithOneWorker(SPARE, 4))
+                .startCity();
+        placeTasks(ORIGIN, "usual", 4 * slotCount - 1, ORIGIN);
+        assertPlaced(city.submitTask(ORIGIN, createTask("least-urgent").setPriority(0)), ORIGIN);
+
+        assertPlaced(city.submitTask(ORIGIN, createTightTask(TASK).setPriority(9)), ORIGIN);
+        assertPlaced(city.submitTask(ORIGIN, createTightTask("second").setPriority(9)), ORIGIN);
+
+        assertExecutionSites("least-urgent", ORIGIN, SPARE);
+    }
+
+    @Test
     void evictsNothingIfTheOtherSitesReportRoomForOnlySome() {
         city = CityFixture.builder()
                 .addSite(createSiteWithOneWorker(ORIGIN, 2))
