@@ -1,10 +1,5 @@
 package io.edgebid.core.policy;
 
-import io.edgebid.core.model.WorkLimits;
-import java.util.function.Predicate;
-import java.util.Collection;
-import java.util.TreeMap;
-import java.util.NavigableMap;
 import static java.util.Objects.requireNonNull;
 
 import io.edgebid.core.host.ExecutionSupervisor;
@@ -12,6 +7,7 @@ import io.edgebid.core.leader.LeaderContext;
 import io.edgebid.core.ledger.CapacityProjection;
 import io.edgebid.core.model.Resources;
 import io.edgebid.core.model.ResourcesByMachine;
+import io.edgebid.core.model.WorkLimits;
 import io.edgebid.core.negotiation.CapacityPolicy;
 import io.edgebid.core.negotiation.ClaimTable;
 import io.edgebid.core.negotiation.Demand;
@@ -19,11 +15,15 @@ import io.edgebid.core.proto.MoveCause;
 import io.edgebid.core.proto.Reservation;
 import io.edgebid.core.proto.TaskSpec;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -52,7 +52,8 @@ final class PreemptionPlanner {
     }
 
     /** More urgent than any task. */
-    private static final TaskSpec NO_TASK = TaskSpec.newBuilder().setPriority(Integer.MAX_VALUE).build();
+    private static final TaskSpec NO_TASK =
+            TaskSpec.newBuilder().setPriority(Integer.MAX_VALUE).build();
 
     private record MachineRank(int machine, TaskSpec leastUrgent) {}
 
@@ -133,7 +134,9 @@ final class PreemptionPlanner {
             if (plan != null) {
                 plansByMachine.put(rank.machine(), plan);
                 if (plan.moved().size() == 1) {
-                    singleMovePriority = Math.min(singleMovePriority, plan.moved().getFirst().getSpec().getPriority());
+                    singleMovePriority = Math.min(
+                            singleMovePriority,
+                            plan.moved().getFirst().getSpec().getPriority());
                 }
             }
         }
@@ -169,7 +172,8 @@ final class PreemptionPlanner {
 
         List<Reservation> listOnMachine(int machine) {
             return byMachine.computeIfAbsent(machine, _ -> {
-                Collection<Reservation> hosted = context.getLedger().getReservations().viewHostedOnMachine(machine);
+                Collection<Reservation> hosted =
+                        context.getLedger().getReservations().viewHostedOnMachine(machine);
                 examinedCount += hosted.size();
                 return hosted.stream().filter(this::mayMove).toList();
             });
@@ -184,7 +188,10 @@ final class PreemptionPlanner {
         private boolean mayMove(Reservation hosted) {
             return (hosted.getSpec().getLatencyLimitMs() > waiting.getLatencyLimitMs()
                             || hosted.getSpec().getPriority() < waiting.getPriority())
-                    && (canLeaveSite(hosted) || streamDestinations(hosted, waiting, unchanged).findAny().isPresent());
+                    && (canLeaveSite(hosted)
+                            || streamDestinations(hosted, waiting, unchanged)
+                                    .findAny()
+                                    .isPresent());
         }
     }
 
@@ -195,7 +202,8 @@ final class PreemptionPlanner {
         Resources size = Resources.of(spec).withoutUplink();
         Resources deficit = size.getExcessOver(projection.getFreeOnMachine(machine));
         // Without a deficit, the task lacks a device, a server or its weights.
-        List<Reservation> ranked = new ArrayList<>(choice.rank(candidates.listOnMachine(machine), deficit.isZero() ? size : deficit));
+        List<Reservation> ranked =
+                new ArrayList<>(choice.rank(candidates.listOnMachine(machine), deficit.isZero() ? size : deficit));
         Predicate<Reservation> isBlocked = _ -> false;
         for (int tryCount = 0; tryCount < MAX_MOVE_COUNT; tryCount++) {
             List<Reservation> moved = projection.removeUntil(
@@ -210,7 +218,13 @@ final class PreemptionPlanner {
             List<Reservation> evicted = assignDestinations(plan, siteDeficit.isZero());
             if (!siteDeficit.fitsIn(choice.sumFreedResources(evicted).getTotal())) {
                 List<Reservation> further = choice.choose(
-                        candidates.streamAll().filter(isBlocked.negate()).filter(other -> !moved.contains(other) && canLeaveSite(other)).toList(), siteDeficit, evicted);
+                        candidates
+                                .streamAll()
+                                .filter(isBlocked.negate())
+                                .filter(other -> !moved.contains(other) && canLeaveSite(other))
+                                .toList(),
+                        siteDeficit,
+                        evicted);
                 moved.addAll(further);
                 evicted.addAll(further);
             }

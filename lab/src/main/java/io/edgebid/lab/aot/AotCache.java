@@ -44,10 +44,12 @@ public record AotCache(
                         profile == JvmProfile.COMPACT
                                 ? HostMemory.listHeapOptions(processCount)
                                 : HostMemory.listProductionHeapOptions(processCount))
-                // The user's sizes override those. Other options, such as an agent, must not be repeated.
-                .withOptions(userOptions.stream()
-                        .filter(option -> option.matches("-Xm.*|-XX:\\w+RAMPercentage=.*"))
-                        .toList());
+                // The user's sizes override those.
+                .withOptions(userOptions.stream().filter(AotCache::isHeapSize).toList());
+    }
+
+    private static boolean isHeapSize(String option) {
+        return option.matches("-Xm[nsx].*|-XX:\\w+RAMPercentage=.*");
     }
 
     @Override
@@ -64,7 +66,8 @@ public record AotCache(
             throws IOException, InterruptedException {
         List<Path> classPath = NodeJvm.listClassPath();
         List<String> options = Stream.concat(
-                        profile == JvmProfile.COMPACT ? hostOptions.stream() : Stream.empty(), userOptions.stream())
+                        profile == JvmProfile.COMPACT ? hostOptions.stream() : Stream.empty(),
+                        userOptions.stream().filter(option -> !isHeapSize(option)))
                 .toList();
         NodeJvm uncachedJvm =
                 NodeJvm.create(profile, /* cached= */ false, classPath).withOptions(options);
