@@ -31,7 +31,6 @@ public final class EmulationFiles {
     private final LinkModel model;
     private final ByteBuffer mappedRevision;
     private volatile LoadedFaults loaded = new LoadedFaults(0, LinkFaults.NONE);
-    private long modelRevision;
 
     private record LoadedFaults(long revision, LinkFaults faults) {}
 
@@ -42,7 +41,7 @@ public final class EmulationFiles {
         try (FileChannel file = FileChannel.open(directory.resolve(REVISION_FILE))) {
             mappedRevision = file.map(FileChannel.MapMode.READ_ONLY, 0, Long.BYTES);
         }
-        getCurrentModel();
+        var _ = loadFaults();
     }
 
     public static void create(Path directory, List<Link> links) {
@@ -107,14 +106,9 @@ public final class EmulationFiles {
         return loadFaults().faults();
     }
 
-    /** Returns the model with the faults last published. For one thread only. */
-    LinkModel getCurrentModel() {
-        LoadedFaults current = loadFaults();
-        if (current.revision() != modelRevision) {
-            modelRevision = current.revision();
-            model.setFaults(current.faults());
-        }
-        return model;
+    /** Returns a model without faults. Each thread needs its own. */
+    LinkModel createModel() {
+        return new LinkModel(model);
     }
 
     private LoadedFaults loadFaults() {

@@ -21,6 +21,8 @@ public final class LinkEmulator implements LinkInterceptor {
     private final EventLoop loop;
     private final EmulationFiles files;
     private final boolean sharedClock;
+    private final LinkModel links;
+    private LinkFaults appliedFaults = LinkFaults.NONE;
     private final RandomGenerator random = new SplittableRandom();
     private final Map<NodeId, Deque<DelayedFrame>> delayedFramesBySender = new HashMap<>();
 
@@ -28,13 +30,14 @@ public final class LinkEmulator implements LinkInterceptor {
         this.self = self;
         this.loop = loop;
         this.files = files;
+        this.links = files.createModel();
         this.sharedClock = sharedClock;
     }
 
     /** The sender checks too: a paused receiver would otherwise find the frames in its socket after the cut ends. */
     @Override
     public boolean canSend(NodeId destination) {
-        return !files.getCurrentModel().isDropped(self, destination);
+        return !getCurrentModel().isDropped(self, destination);
     }
 
     @Override
@@ -44,7 +47,7 @@ public final class LinkEmulator implements LinkInterceptor {
 
     @Override
     public void deliverFrame(NodeId sender, Frame frame, long sentNanos, long arrivalNanos, FrameReceiver receiver) {
-        LinkModel model = files.getCurrentModel();
+        LinkModel model = getCurrentModel();
         if (model.isCut(sender, self)) {
             return;
         }
@@ -67,6 +70,16 @@ public final class LinkEmulator implements LinkInterceptor {
                 receiver.receive(sender, oldest.frame(), oldest.dueNanos() + clockOffsetNanos);
             });
         }
+    }
+
+    @SuppressWarnings("ReferenceEquality") // Each revision is another object, and this runs for every frame.
+    private LinkModel getCurrentModel() {
+        LinkFaults faults = files.getCurrentFaults();
+        if (faults != appliedFaults) {
+            appliedFaults = faults;
+            links.setFaults(faults);
+        }
+        return links;
     }
 
     private record DelayedFrame(Frame frame, long dueNanos) {}

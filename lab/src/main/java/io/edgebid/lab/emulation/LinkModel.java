@@ -15,7 +15,8 @@ import org.jspecify.annotations.Nullable;
  * any other pair uses the path with the least round trip, and a pair with no path is unreachable. Not thread-safe.
  */
 public final class LinkModel {
-    private final Map<String, List<Destination>> neighborsBySite = new HashMap<>();
+    /** Never changed after the constructor, so copies share it. */
+    private final Map<String, List<Destination>> neighborsBySite;
     /** Filled per source on first use, since a node needs only the routes of its own site. */
     private final Map<String, Map<String, Route>> routesBySource = new HashMap<>();
 
@@ -23,11 +24,17 @@ public final class LinkModel {
     private LinkFaults faults = LinkFaults.NONE;
 
     public LinkModel(List<Link> links) {
+        neighborsBySite = new HashMap<>();
         for (Link link : links) {
             Route route = Route.of(link);
-            getNeighbors(link.from()).add(new Destination(link.to(), route));
-            getNeighbors(link.to()).add(new Destination(link.from(), route));
+            neighborsBySite.computeIfAbsent(link.from(), _ -> new ArrayList<>()).add(new Destination(link.to(), route));
+            neighborsBySite.computeIfAbsent(link.to(), _ -> new ArrayList<>()).add(new Destination(link.from(), route));
         }
+    }
+
+    /** Creates a model with the links of {@code original} and no faults, for another thread. */
+    LinkModel(LinkModel original) {
+        neighborsBySite = original.neighborsBySite;
     }
 
     public void setFaults(LinkFaults faults) {
@@ -90,7 +97,7 @@ public final class LinkModel {
     }
 
     private List<Destination> getNeighbors(String site) {
-        return neighborsBySite.computeIfAbsent(site, _ -> new ArrayList<>());
+        return neighborsBySite.getOrDefault(site, List.of());
     }
 
     private void changeRoute(String source, String target, Route route) {
