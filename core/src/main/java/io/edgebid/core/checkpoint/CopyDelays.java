@@ -48,8 +48,10 @@ final class CopyDelays {
             delaysByPlacement.remove(key);
             delay = null;
         }
+        // The host judges the delay of any other state, which its statuses omit.
+        boolean mayAwaitBlob = task.getCheckpoint().hasBlob() || !Checkpoints.hasState(task.getCheckpoint());
         boolean delayed = delay == null
-                ? shown && !Checkpoints.hasState(status.getCheckpoint())
+                ? shown && mayAwaitBlob && !Checkpoints.hasState(status.getCheckpoint())
                 : nowNanos - delay.sinceNanos() > Checkpoints.MAX_COPY_DELAY;
         return status.getCheckpointError().isEmpty() && (delayed || shown)
                 ? status.toBuilder()

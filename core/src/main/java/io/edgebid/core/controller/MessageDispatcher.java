@@ -48,6 +48,7 @@ final class MessageDispatcher {
                 components.bidder.cancelAnnouncement(site, release.getAttempt().getId());
             }
             case STATUS -> handleStatus(site, message.getStatus(), stale);
+            case PROGRESS -> components.origin.handleProgress(site, message.getProgress());
             case EVICTION -> components.scheduler.handleEviction(site, message.getEviction());
             case MOVE_NOTICE -> components.evictions.handleNotice(site, message.getMoveNotice());
             case EVICTION_REFUSAL -> {

@@ -1,6 +1,7 @@
 package io.edgebid.core.host;
 
 import io.edgebid.core.health.Uptime;
+import io.edgebid.core.model.ExecutionDigests;
 import io.edgebid.core.proto.ExecutionPhase;
 import io.edgebid.core.proto.ExecutionStatus;
 import org.jspecify.annotations.Nullable;
@@ -10,14 +11,17 @@ import org.jspecify.annotations.Nullable;
  *
  * @param firstElapsedMs the task's running time when this leader first saw the execution
  * @param readyElapsedMs the same when it first saw it ready; null if it has not
+ * @param stateHash identifies the newest state that this leader has had from it
  */
 record ExecutionProgress(
         ExecutionStatus status,
         long firstElapsedMs,
-        @Nullable Long readyElapsedMs) {
+        @Nullable Long readyElapsedMs,
+        long stateHash) {
     static ExecutionProgress of(ExecutionStatus status) {
         long elapsedMs = status.getCheckpoint().getElapsedMs();
-        return new ExecutionProgress(status, elapsedMs, isReady(status) ? elapsedMs : null);
+        return new ExecutionProgress(
+                status, elapsedMs, isReady(status) ? elapsedMs : null, ExecutionDigests.computeStateHash(status, 0));
     }
 
     /** Returns null if {@code next} was overtaken. */
@@ -27,7 +31,11 @@ record ExecutionProgress(
                 || next.getCheckpoint().getElapsedMs() < status.getCheckpoint().getElapsedMs()) {
             return null;
         }
-        return new ExecutionProgress(next, firstElapsedMs, hasBeenReady() ? readyElapsedMs : of(next).readyElapsedMs);
+        return new ExecutionProgress(
+                next,
+                firstElapsedMs,
+                hasBeenReady() ? readyElapsedMs : of(next).readyElapsedMs,
+                ExecutionDigests.computeStateHash(next, stateHash));
     }
 
     boolean hasBeenReady() {

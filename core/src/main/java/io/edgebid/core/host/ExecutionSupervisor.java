@@ -248,6 +248,10 @@ public final class ExecutionSupervisor {
         }
     }
 
+    void handleLeaderChange(String origin) {
+        reporter.handleLeaderChange(origin);
+    }
+
     /** Restarts a failing task here, since no other site takes it. */
     public void handleEvictionRefusal(String origin, Attempt attempt) {
         Reservation reservation = reservations.findByAttempt(origin, attempt);

@@ -102,7 +102,7 @@ final class ExecutionTable {
     }
 
     private static long computeHash(@Nullable ExecutionProgress progress) {
-        return progress == null ? 0 : ExecutionDigests.computeHash(progress.status());
+        return progress == null ? 0 : ExecutionDigests.computeHash(progress.status(), progress.stateHash());
     }
 
     /** Returns the executions that have ceased to be {@linkplain #isUnobserved unobserved} since the last call. */

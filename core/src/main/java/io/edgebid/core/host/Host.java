@@ -47,6 +47,7 @@ public final class Host {
     public void handleLeaderChange(String origin) {
         reservations.listHosted(origin).stream().filter(StateSender::hasStopped).forEach(supervisor::reportStatus);
         lateResults.reportResults(origin);
+        supervisor.handleLeaderChange(origin);
     }
 
     /** Returns whether another origin that is reachable has yet to take the result of a task that has stopped here. */

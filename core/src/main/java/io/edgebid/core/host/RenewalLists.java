@@ -3,6 +3,7 @@ package io.edgebid.core.host;
 import io.edgebid.core.leader.LeaderContext;
 import io.edgebid.core.model.ExecutionDigests;
 import io.edgebid.core.model.FrameLimits;
+import io.edgebid.core.proto.FailureHistory;
 import io.edgebid.core.proto.LeaseRequest;
 import io.edgebid.core.proto.PlacementPhase;
 import io.edgebid.core.proto.PlacementStatus;
@@ -17,11 +18,11 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Chooses the statuses of each lease renewal. While the origin agrees, a digest stands for the ready tasks that have not
- * changed. Their running times still list each of them every few seconds (journal/idle-leader.md).
+ * changed. {@link ProgressSender} sends their states and running times (journal/idle-leader.md).
  */
 final class RenewalLists {
     /** What a ready task's status was made from, and its term in the digest. */
-    private record Listed(Reservation reservation, long progressHash, long hash) {}
+    private record Listed(long executionId, long revision, FailureHistory failures, long hash) {}
 
     private static final class OriginList {
         final Map<Long, Listed> listedByHoldId = new HashMap<>();
@@ -108,10 +109,16 @@ final class RenewalLists {
         }
     }
 
-    @SuppressWarnings("ReferenceEquality") // Rows are immutable, and comparing two would cost as much as a new status.
+    /** The rest of a ready task's status does not change during one execution. */
     private boolean isUnchanged(Listed listed, Reservation reservation) {
-        ExecutionProgress progress = listed.reservation() == reservation ? findSteadyProgress.apply(reservation) : null;
-        return progress != null && ExecutionDigests.computeHash(progress.status()) == listed.progressHash();
+        ExecutionProgress progress = findSteadyProgress.apply(reservation);
+        return progress != null
+                && reservation.getExecutionId() == listed.executionId()
+                && progress.status().getRevision() == listed.revision()
+                && reservation.getFailures().equals(listed.failures())
+                && !reservation.getCompleted()
+                && reservation.getCheckpointError().isEmpty()
+                && !reservation.getCheckpoint().hasBlob();
     }
 
     private PlacementStatus listStatus(OriginList list, Reservation reservation) {
@@ -121,23 +128,28 @@ final class RenewalLists {
             long hash = ExecutionDigests.computeHash(
                     reservation.getAttemptId(),
                     status.getFencingToken(),
-                    status.getCheckpoint().getElapsedMs());
+                    status.getEndpoint(),
+                    status.getFirstStateBytes());
             list.listedByHoldId.put(
                     reservation.getHoldId(),
-                    new Listed(reservation, ExecutionDigests.computeHash(progress.status()), hash));
+                    new Listed(
+                            reservation.getExecutionId(),
+                            progress.status().getRevision(),
+                            reservation.getFailures(),
+                            hash));
+
         } else {
             list.listedByHoldId.remove(reservation.getHoldId());
         }
         return status;
     }
 
-    /** The digest shows only the execution's readiness and running time, so every other fact is repeated. */
+    /** The digest shows only the execution's readiness, so every other fact is repeated. */
     private static boolean isOmittable(PlacementStatus status) {
         return status.getPhase() == PlacementPhase.PLACEMENT_PHASE_READY
                 && !status.getCompleted()
                 && !status.hasFailures()
                 && status.getCheckpointError().isEmpty()
-                && status.getCheckpoint().getState().isEmpty()
                 && !status.getCheckpoint().hasBlob();
     }
 }

@@ -4,8 +4,10 @@ import io.edgebid.core.leader.LeaderContext;
 import io.edgebid.core.lease.SiteLeaseHolder;
 import io.edgebid.core.ledger.ReservationTable;
 import io.edgebid.core.model.Checkpoints;
+import io.edgebid.core.model.Formats;
 import io.edgebid.core.model.Timing;
 import io.edgebid.core.peer.PeerTable;
+import io.edgebid.core.proto.Checkpoint;
 import io.edgebid.core.proto.Generation;
 import io.edgebid.core.proto.PlacementPhase;
 import io.edgebid.core.proto.PlacementStatus;
@@ -23,8 +25,8 @@ import java.util.function.Function;
 import java.util.stream.Stream;
 
 /**
- * Sends the states and completions that a lease renewal cannot deliver: those of an origin with too many tasks here, in
- * turn, and those of a silent origin, to its witnesses.
+ * Sends what a lease renewal cannot deliver: the large statuses of an origin with too many tasks here, in turn, and the states
+ * and completions of a silent origin, to its witnesses.
  *
  * <p>A large periodic state goes to one witness. The last states go to all, since any of them may be cut off from the
  * origin or lost by the time that it asks. They do so one witness after the other, so that the first copy has the whole uplink.
@@ -69,7 +71,13 @@ public final class StateSender {
         this.siteLeases = siteLeases;
     }
 
-    /** Returns whether the origin gets its states from {@link #tick} instead of with each renewal. */
+    /** Returns whether the origin gets its states from {@link ProgressSender}. One of release 0.5.0 needs them in statuses. */
+    boolean acceptsProgress(String origin) {
+        return context.getDirectory().containsOrigin(origin)
+                && peers.getPeer(origin).hasFormat(Formats.RELEASE_0_6);
+    }
+
+    /** Returns whether the origin gets the large parts of its statuses from {@link #tick} instead of with each renewal. */
     boolean isRotating(String origin) {
         return rotatingOrigins.contains(origin);
     }
@@ -85,8 +93,7 @@ public final class StateSender {
             if (context.isLocal(origin) || !context.getDirectory().containsOrigin(origin)) {
                 continue;
             }
-            List<Reservation> hosted = reservations.listHosted(origin);
-            boolean rotating = hosted.size() > MAX_STATES_PER_RENEWAL;
+            boolean rotating = reservations.countHosted(origin) > MAX_STATES_PER_RENEWAL;
             boolean silent = isSilent(origin);
             if (rotating) {
                 rotatingOrigins.add(origin);
@@ -101,17 +108,20 @@ public final class StateSender {
                         listWitnesses(origin), RelayedStatus.newBuilder().setOrigin(origin));
             }
             int period = rotating ? TICKS_PER_ROTATION : TICKS_PER_RENEWAL;
-            for (Reservation reservation : hosted) {
+            boolean statesRotate = rotating && !acceptsProgress(origin);
+            for (Reservation reservation : reservations.listHosted(origin)) {
                 if (Math.floorMod(reservation.getHoldId() - tickCount, period) != 0) {
                     continue;
                 }
-                PlacementStatus status = describe.apply(reservation);
-                relayIfSilent(origin, status);
-                if (rotating
-                        && ((Checkpoints.hasState(status.getCheckpoint())
-                                        && !status.getCheckpoint().hasBlob())
-                                || status.hasFailures())) {
-                    context.send(origin, SiteMessage.newBuilder().setStatus(status));
+                Checkpoint checkpoint = reservation.getCheckpoint();
+                boolean due = (statesRotate && Checkpoints.hasState(checkpoint) && !checkpoint.hasBlob())
+                        || (rotating && reservation.hasFailures());
+                if (due || silent || isAwaitingLease(reservation)) {
+                    PlacementStatus status = describe.apply(reservation);
+                    relayIfSilent(origin, status);
+                    if (due) {
+                        context.send(origin, SiteMessage.newBuilder().setStatus(status));
+                    }
                 }
             }
         }

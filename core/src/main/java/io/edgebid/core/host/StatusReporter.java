@@ -11,6 +11,7 @@ import io.edgebid.core.peer.PeerTable;
 import io.edgebid.core.peer.RttEstimator;
 import io.edgebid.core.proto.ExecutionStatus;
 import io.edgebid.core.proto.LeaseGrant;
+import io.edgebid.core.proto.LeaseRequest;
 import io.edgebid.core.proto.PlacementPhase;
 import io.edgebid.core.proto.PlacementStatus;
 import io.edgebid.core.proto.PreparationStatus;
@@ -37,6 +38,7 @@ final class StatusReporter {
     private final PeerTable peers;
     private final StateSender states;
     private final RenewalLists renewalLists;
+    private final ProgressSender progressSender;
     private final ReservationTable reservations;
     private final Set<Integer> absentMachines = new HashSet<>();
     private final SequencedSet<Long> queuedHoldIds = new LinkedHashSet<>();
@@ -53,6 +55,7 @@ final class StatusReporter {
         this.peers = peers;
         this.states = new StateSender(context, peers, siteLeases);
         this.renewalLists = new RenewalLists(context, this::describeForRenewal, this::findSteadyProgress);
+        this.progressSender = new ProgressSender(context);
         this.context = context;
         this.workers = workers;
         this.siteLeases = siteLeases;
@@ -157,12 +160,28 @@ final class StatusReporter {
         }
         states.tick(reservation -> describeWithState(reservation).build());
         renewalLists.removeObsoleteLists();
-        siteLeases.tick(renewalLists::addStatuses, this::getRttNanos);
+        progressSender.removeObsoleteOrigins();
+        siteLeases.tick(this::prepareRenewal, this::getRttNanos);
+    }
+
+    private void prepareRenewal(String origin, LeaseRequest.Builder request) {
+        if (states.acceptsProgress(origin)) {
+            progressSender.sendProgress(origin);
+        }
+        renewalLists.addStatuses(origin, request);
+    }
+
+    void handleLeaderChange(String origin) {
+        progressSender.handleLeaderChange(origin);
     }
 
     void recordGrant(String grantor, LeaseGrant grant) {
-        if (grantor.equals(grant.getLease().getOrigin())
-                && renewalLists.recordGrant(grantor, grant.getDigestMatched())) {
+        if (!grantor.equals(grant.getLease().getOrigin())) {
+            return;
+        }
+        progressSender.recordGrant(grantor, grant.getProgressIdsList());
+        if (renewalLists.recordGrant(grantor, grant.getDigestMatched())) {
+
             siteLeases.advanceRenewal(grantor);
         }
     }
@@ -170,6 +189,7 @@ final class StatusReporter {
     private @Nullable ExecutionProgress findSteadyProgress(Reservation reservation) {
         return findNotReadyReason(reservation, /* started= */ true).isEmpty()
                         && !executions.isUnobserved(reservation.getExecutionId())
+                        && !progressSender.isCopyDelayed(reservation)
                 ? executions.findProgress(reservation)
                 : null;
     }
@@ -197,6 +217,11 @@ final class StatusReporter {
                 && !executions.isSuspending(reservation)
                 && !workers.isShuttingDown(reservation.getMachine())
                 && !workers.getShutdowns().isLeaseLossImminent());
+        if (status.getCheckpointError().isEmpty()
+                && reservation.getState() == ReservationState.RESERVATION_STATE_CONFIRMED
+                && progressSender.isCopyDelayed(reservation)) {
+            status.setCheckpointError(Checkpoints.COPY_DELAY_ERROR);
+        }
         if (status.getPhase() == PlacementPhase.PLACEMENT_PHASE_SUSPENDED) {
             status.setEpochObsolete(RestartPlanner.hasObsoleteEpoch(context, reservation));
         }
@@ -269,11 +294,11 @@ final class StatusReporter {
     }
 
     private PlacementStatus describeForRenewal(Reservation reservation) {
-        if (!states.isRotating(reservation.getOrigin())) {
-            return describeWithState(reservation).build();
-        }
-        PlacementStatus.Builder status =
-                reservation.getCheckpoint().hasBlob() ? describeWithState(reservation) : describe(reservation);
-        return status.clearFailures().build();
+        boolean rotating = states.isRotating(reservation.getOrigin());
+        boolean withState = reservation.getCheckpoint().hasBlob()
+                || (!rotating
+                        && (reservation.getExecutionId() == 0 || !states.acceptsProgress(reservation.getOrigin())));
+        PlacementStatus.Builder status = withState ? describeWithState(reservation) : describe(reservation);
+        return (rotating ? status.clearFailures() : status).build();
     }
 }

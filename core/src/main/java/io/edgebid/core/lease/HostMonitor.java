@@ -1,12 +1,14 @@
 package io.edgebid.core.lease;
 
 import io.edgebid.core.leader.LeaderContext;
+import io.edgebid.core.ledger.ReservationTable;
 import io.edgebid.core.model.Timing;
 import io.edgebid.core.peer.Peer;
 import io.edgebid.core.proto.Generation;
 import io.edgebid.core.proto.LeaderTime;
 import io.edgebid.core.proto.TaskLease;
 import io.edgebid.core.proto.WitnessReply;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -40,6 +42,7 @@ final class HostMonitor {
     private long auditNanos = Timing.NEVER;
     private long queryNanos = Timing.NEVER;
     private boolean digestMatched;
+    private List<Long> progressIds = new ArrayList<>();
 
     HostMonitor(LeaderContext context, Peer host, LeaseExtensions extensions) {
         this.extensions = extensions;
@@ -47,6 +50,19 @@ final class HostMonitor {
         this.host = host;
         this.heardNanos = context.getStartNanos();
         this.grantNanos = context.getStartNanos();
+    }
+
+    /** A host that gets no grant repeats its progress, so the list is bounded. */
+    void addProgressId(long id) {
+        if (progressIds.size() < ReservationTable.MAX_COUNT_PER_FOREIGN_ORIGIN) {
+            progressIds.add(id);
+        }
+    }
+
+    List<Long> takeProgressIds() {
+        List<Long> taken = progressIds;
+        progressIds = new ArrayList<>();
+        return taken;
     }
 
     boolean isDigestMatched() {

@@ -266,6 +266,14 @@ public final class SiteLeaseGrantor {
         }
     }
 
+    /** The host learns it with its next renewal, which leaves after the records so far have committed. */
+    public void acknowledgeProgress(String host, long progressId) {
+        HostMonitor monitor = monitorsByHost.get(host);
+        if (monitor != null) {
+            monitor.addProgressId(progressId);
+        }
+    }
+
     /** A host whose lease is being renewed by confirms does not retry lost requests, so its replies count as contact. */
     public void recordStatus(String host) {
         reportedSilentHosts.remove(host);
@@ -449,7 +457,11 @@ public final class SiteLeaseGrantor {
     private void sendGrant(String host) {
         LeaseGrant grant = createGrant(host);
         if (grant != null) {
-            context.send(host, SiteMessage.newBuilder().setLeaseGrant(grant));
+            context.send(
+                    host,
+                    SiteMessage.newBuilder()
+                            .setLeaseGrant(grant.toBuilder()
+                                    .addAllProgressIds(getMonitor(host).takeProgressIds())));
         }
     }
 

@@ -341,10 +341,8 @@ public final class WorkerLeases {
         session.grantNanos = Math.max(session.grantNanos, session.reportReceiptNanos);
         commands.getCommand(session).setWorkerLeaseNanos(Timing.WORKER_LEASE);
         for (int machine : session.machines) {
-            for (Reservation reservation : context.getLedger().getReservations().viewHostedOnMachine(machine)) {
-                if (reservation.getGenerationId() != 0) {
-                    session.siteLeases.add(siteLeases.getLeaseId(reservation));
-                }
+            for (Reservation reservation : context.getLedger().getReservations().listOnePerLease(machine)) {
+                session.siteLeases.add(siteLeases.getLeaseId(reservation));
             }
         }
         session.grantedExpiriesByLease.clear();

@@ -1,7 +1,6 @@
 package io.edgebid.core.ledger;
 
 import static java.util.Objects.requireNonNull;
-import static java.util.Objects.requireNonNullElse;
 
 import io.edgebid.core.model.Checkpoints;
 import io.edgebid.core.model.Resources;
@@ -30,7 +29,7 @@ public final class ReservationTable {
     private static final int MAX_TOMBSTONE_COUNT = 8192;
 
     /** Stands for the row before an insertion and after a removal. It is in no index. */
-    private static final Reservation NO_ROW = Reservation.getDefaultInstance();
+    private static final Reservation NO_ROW = Reservation.newBuilder().build();
 
     /** Each lease renewal lists them. */
     public static final int MAX_COUNT_PER_FOREIGN_ORIGIN = 4096;
@@ -50,17 +49,24 @@ public final class ReservationTable {
         }
     }
 
+    private record LeaseKey(String origin, long generationId) {
+        static LeaseKey of(Reservation reservation) {
+            return new LeaseKey(reservation.getOrigin(), reservation.getGenerationId());
+        }
+    }
+
     private final Capacity capacity;
     private final BlobIndex blobs;
     private final BiConsumer<CapacityChange.Kind, Reservation> changeListener;
-    private final Map<Long, Reservation> byHoldId = new LinkedHashMap<>();
-    private final Map<AttemptKey, Reservation> byAttempt = new HashMap<>();
-    private final Map<Long, Reservation> byExecutionId = new HashMap<>();
+    private final Map<Long, RowHandle<Reservation>> byHoldId = new LinkedHashMap<>();
+    private final Map<AttemptKey, RowHandle<Reservation>> byAttempt = new HashMap<>();
+    private final Map<Long, RowHandle<Reservation>> byExecutionId = new HashMap<>();
     private final Map<String, HoldTotal> holdTotalsByOrigin = new HashMap<>();
     private final GroupIndex<String, Long, Reservation> hostedByOrigin = new GroupIndex<>();
     private final GroupIndex<Integer, Long, Reservation> hostedByMachine = new GroupIndex<>();
     private final GroupIndex<TaskKey, Long, Reservation> completedByTask = new GroupIndex<>();
     private final GroupIndex<TaskKey, Long, Reservation> statefulByTask = new GroupIndex<>();
+    private final Map<Integer, GroupIndex<LeaseKey, Long, Reservation>> guestsByMachine = new HashMap<>();
     private final SequencedMap<Long, Long> holdCreationNanos = new LinkedHashMap<>();
     private final SequencedSet<AttemptKey> tombstones = new LinkedHashSet<>();
     private long sizeBytes;
@@ -90,11 +96,11 @@ public final class ReservationTable {
     }
 
     public @Nullable Reservation findByHoldId(long holdId) {
-        return byHoldId.get(holdId);
+        return findRow(byHoldId.get(holdId));
     }
 
     public @Nullable Reservation findByAttemptId(String origin, long attemptId) {
-        return byAttempt.get(new AttemptKey(origin, attemptId));
+        return findRow(byAttempt.get(new AttemptKey(origin, attemptId)));
     }
 
     /** Finds the reservation only if it is the very hold that {@code attempt} quotes. */
@@ -104,7 +110,11 @@ public final class ReservationTable {
     }
 
     public @Nullable Reservation findByExecutionId(long executionId) {
-        return byExecutionId.get(executionId);
+        return findRow(byExecutionId.get(executionId));
+    }
+
+    private static @Nullable Reservation findRow(@Nullable RowHandle<Reservation> handle) {
+        return handle == null ? null : handle.row;
     }
 
     public boolean hasTombstone(String origin, long attemptId) {
@@ -131,7 +141,7 @@ public final class ReservationTable {
     public @Nullable Reservation findOldestHold() {
         return holdCreationNanos.isEmpty()
                 ? null
-                : byHoldId.get(holdCreationNanos.firstEntry().getKey());
+                : findByHoldId(holdCreationNanos.firstEntry().getKey());
     }
 
     public long getExpiryNanos(Reservation hold) {
@@ -139,7 +149,7 @@ public final class ReservationTable {
     }
 
     public List<Reservation> listHolds() {
-        return holdCreationNanos.keySet().stream().map(byHoldId::get).toList();
+        return holdCreationNanos.keySet().stream().map(this::findByHoldId).toList();
     }
 
     public HoldTotal getHoldTotal(String origin) {
@@ -162,6 +172,10 @@ public final class ReservationTable {
 
     public boolean isHosting(String origin) {
         return hostedByOrigin.containsGroup(origin);
+    }
+
+    public int countHosted(String origin) {
+        return hostedByOrigin.countRows(origin);
     }
 
     public List<Reservation> listHosted(String origin) {
@@ -191,53 +205,72 @@ public final class ReservationTable {
 
     /** Returns whether the task has been confirmed here, and a state of it is kept until its origin releases it. */
     public boolean hasStateOf(String origin, String taskId) {
-        return !statefulByTask.listRows(new TaskKey(origin, taskId)).isEmpty();
+        return statefulByTask.containsGroup(new TaskKey(origin, taskId));
     }
 
-    private static @Nullable TaskKey findStatefulKey(Reservation row) {
-        return row.getEpoch() != 0
-                        && row.getState() != ReservationState.RESERVATION_STATE_RELEASING
-                        && Checkpoints.hasState(row.getCheckpoint())
-                ? TaskKey.of(row)
-                : null;
+    /** Lists one reservation for each site lease, origin lease or task lease that covers a task on the machine. */
+    public List<Reservation> listOnePerLease(int machine) {
+        GroupIndex<LeaseKey, Long, Reservation> guests = guestsByMachine.get(machine);
+        return guests == null ? List.of() : guests.listFirstRows();
     }
 
     void put(Reservation row, long creationNanos) {
         Reservation reservation = clearUnneededParameters(row);
         Long holdId = reservation.getHoldId();
-        Reservation previous = byHoldId.put(holdId, reservation);
-        CapacityChange.Kind kind = getKind(reservation);
-        CapacityChange.Kind previousKind = CapacityChange.Kind.RELEASE;
-        if (previous != null) {
-            account(previous, -1);
-            byAttempt.remove(new AttemptKey(previous.getOrigin(), previous.getAttemptId()));
-            if (previous.getId() == reservation.getId()) {
-                previousKind = getKind(previous);
-            } else {
-                reportRelease(previous);
-            }
+        RowHandle<Reservation> handle = byHoldId.get(holdId);
+        if (handle == null) {
+            handle = new RowHandle<>(NO_ROW);
+            byHoldId.put(holdId, handle);
         }
-        account(reservation, 1);
-        byAttempt.put(new AttemptKey(reservation.getOrigin(), reservation.getAttemptId()), reservation);
-        updateIndexes(holdId, requireNonNullElse(previous, NO_ROW), reservation);
-        if (kind == CapacityChange.Kind.HOLD) {
-            holdCreationNanos.putIfAbsent(holdId, creationNanos);
-        } else {
-            holdCreationNanos.remove(holdId);
-        }
-        if (kind != previousKind) {
-            changeListener.accept(kind, reservation);
-        }
+        replaceRow(holdId, handle, reservation, creationNanos);
     }
 
     void remove(long holdId) {
-        Reservation reservation = requireNonNull(byHoldId.remove(holdId), "the removed reservation does not exist");
-        account(reservation, -1);
-        byAttempt.remove(new AttemptKey(reservation.getOrigin(), reservation.getAttemptId()));
-        updateIndexes(holdId, reservation, NO_ROW);
-        holdCreationNanos.remove(holdId);
-        putTombstone(reservation.getOrigin(), reservation.getAttemptId());
-        reportRelease(reservation);
+        RowHandle<Reservation> handle =
+                requireNonNull(byHoldId.remove(holdId), "the removed reservation does not exist");
+        putTombstone(handle.row.getOrigin(), handle.row.getAttemptId());
+        replaceRow(holdId, handle, NO_ROW, Timing.NEVER);
+    }
+
+    /** Touches only the totals and indexes that change, since a move rewrites its rows several times, and so does each state. */
+    private void replaceRow(Long holdId, RowHandle<Reservation> handle, Reservation row, long creationNanos) {
+        Reservation previous = handle.row;
+        CapacityChange.Kind previousKind = getKind(previous);
+        CapacityChange.Kind kind = getKind(row);
+        handle.row = row;
+        accountRow(previous, -1);
+        accountRow(row, 1);
+        if (kind != previousKind || !hasSameDemand(previous, row)) {
+            accountCapacity(previous, previousKind, -1);
+            accountCapacity(row, kind, 1);
+        }
+        updateIndexes(holdId, handle, previous);
+        if (kind == CapacityChange.Kind.HOLD) {
+            holdCreationNanos.putIfAbsent(holdId, creationNanos);
+        } else if (previousKind == CapacityChange.Kind.HOLD) {
+            holdCreationNanos.remove(holdId);
+        }
+        if (previousKind != CapacityChange.Kind.RELEASE && (!exists(row) || previous.getId() != row.getId())) {
+            changeListener.accept(CapacityChange.Kind.RELEASE, previous);
+            previousKind = CapacityChange.Kind.RELEASE;
+        }
+        if (kind != previousKind) {
+            changeListener.accept(kind, row);
+        }
+    }
+
+    /** Compares all that {@link Capacity} reads of a row. */
+    private static boolean hasSameDemand(Reservation previous, Reservation row) {
+        return previous.getSpec().equals(row.getSpec())
+                && previous.getMachine() == row.getMachine()
+                && previous.getOrigin().equals(row.getOrigin())
+                && isHosted(previous) == isHosted(row)
+                && (previous.getExecutionId() == 0) == (row.getExecutionId() == 0)
+                && previous.hasWeightsMib() == row.hasWeightsMib()
+                && previous.getWeightsMib() == row.getWeightsMib()
+                && previous.hasDeviceClaim() == row.hasDeviceClaim()
+                && previous.getDeviceClaim().equals(row.getDeviceClaim())
+                && previous.getDeviceIdsList().equals(row.getDeviceIdsList());
     }
 
     long getSizeBytes() {
@@ -257,8 +290,8 @@ public final class ReservationTable {
                     Tombstone.newBuilder().setOrigin(key.origin()).setAttemptId(key.attemptId());
             sink.accept(LedgerRecord.newBuilder().setPutTombstone(tombstone), Timing.NEVER);
         }
-        byHoldId.forEach((holdId, reservation) -> sink.accept(
-                LedgerRecord.newBuilder().setPutReservation(reservation),
+        byHoldId.forEach((holdId, handle) -> sink.accept(
+                LedgerRecord.newBuilder().setPutReservation(handle.row),
                 holdCreationNanos.getOrDefault(holdId, Timing.NEVER)));
     }
 
@@ -272,44 +305,91 @@ public final class ReservationTable {
                 : row;
     }
 
-    private void reportRelease(Reservation reservation) {
-        if (getKind(reservation) != CapacityChange.Kind.RELEASE) {
-            changeListener.accept(CapacityChange.Kind.RELEASE, reservation);
+    private void updateIndexes(Long holdId, RowHandle<Reservation> handle, Reservation previous) {
+        Reservation row = handle.row;
+        if (previous.getExecutionId() != row.getExecutionId()) {
+            if (previous.getExecutionId() != 0) {
+                byExecutionId.remove(previous.getExecutionId());
+            }
+            if (row.getExecutionId() != 0) {
+                byExecutionId.put(row.getExecutionId(), handle);
+            }
         }
-    }
-
-    /** Removes no entry that it would add again, since a move rewrites its rows several times. */
-    private void updateIndexes(Long holdId, Reservation previous, Reservation row) {
-        if (previous.getExecutionId() != 0 && previous.getExecutionId() != row.getExecutionId()) {
-            byExecutionId.remove(previous.getExecutionId());
+        boolean sameAttempt = exists(previous) == exists(row)
+                && previous.getAttemptId() == row.getAttemptId()
+                && previous.getOrigin().equals(row.getOrigin());
+        if (!sameAttempt && exists(previous)) {
+            byAttempt.remove(new AttemptKey(previous.getOrigin(), previous.getAttemptId()));
         }
-        if (row.getExecutionId() != 0) {
-            byExecutionId.put(row.getExecutionId(), row);
+        if (!sameAttempt && exists(row)) {
+            byAttempt.put(new AttemptKey(row.getOrigin(), row.getAttemptId()), handle);
+        }
+        if (!sameAttempt || isStateful(previous) != isStateful(row)) {
+            statefulByTask.update(holdId, findStatefulKey(previous), findStatefulKey(row), handle);
         }
         boolean wasHosted = isHosted(previous);
         boolean hosted = isHosted(row);
-        hostedByOrigin.update(holdId, wasHosted ? previous.getOrigin() : null, hosted ? row.getOrigin() : null, row);
-        hostedByMachine.update(holdId, wasHosted ? previous.getMachine() : null, hosted ? row.getMachine() : null, row);
-        completedByTask.update(holdId, findCompletedKey(previous), findCompletedKey(row), row);
-        statefulByTask.update(holdId, findStatefulKey(previous), findStatefulKey(row), row);
+        if (sameAttempt
+                && wasHosted == hosted
+                && previous.getMachine() == row.getMachine()
+                && previous.getGenerationId() == row.getGenerationId()
+                && isCompleted(previous) == isCompleted(row)) {
+            return;
+        }
+        hostedByOrigin.update(holdId, wasHosted ? previous.getOrigin() : null, hosted ? row.getOrigin() : null, handle);
+        hostedByMachine.update(
+                holdId, wasHosted ? previous.getMachine() : null, hosted ? row.getMachine() : null, handle);
+        completedByTask.update(holdId, findCompletedKey(previous), findCompletedKey(row), handle);
+        if (wasHosted && previous.getGenerationId() != 0) {
+            getGuests(previous).update(holdId, LeaseKey.of(previous), null, handle);
+        }
+        if (hosted && row.getGenerationId() != 0) {
+            getGuests(row).update(holdId, null, LeaseKey.of(row), handle);
+        }
+    }
+
+    private GroupIndex<LeaseKey, Long, Reservation> getGuests(Reservation row) {
+        return guestsByMachine.computeIfAbsent(row.getMachine(), _ -> new GroupIndex<>());
+    }
+
+    @SuppressWarnings("ReferenceEquality") // A row with default values is still a row.
+    private static boolean exists(Reservation row) {
+        return row != NO_ROW;
     }
 
     private static boolean isHosted(Reservation row) {
-        return !isHold(row) && row.getState() != ReservationState.RESERVATION_STATE_FORWARDING;
+        return exists(row) && !isHold(row) && row.getState() != ReservationState.RESERVATION_STATE_FORWARDING;
+    }
+
+    private static boolean isCompleted(Reservation row) {
+        return row.getState() == ReservationState.RESERVATION_STATE_COMPLETED;
+    }
+
+    private static boolean isStateful(Reservation row) {
+        return row.getEpoch() != 0
+                && row.getState() != ReservationState.RESERVATION_STATE_RELEASING
+                && Checkpoints.hasState(row.getCheckpoint());
     }
 
     private static @Nullable TaskKey findCompletedKey(Reservation row) {
-        return row.getState() == ReservationState.RESERVATION_STATE_COMPLETED ? TaskKey.of(row) : null;
+        return isCompleted(row) ? TaskKey.of(row) : null;
     }
 
-    private void account(Reservation reservation, int sign) {
+    private static @Nullable TaskKey findStatefulKey(Reservation row) {
+        return isStateful(row) ? TaskKey.of(row) : null;
+    }
+
+    private void accountRow(Reservation reservation, int sign) {
         blobs.account(reservation.getCheckpoint(), sign);
         if (reservation.getState() == ReservationState.RESERVATION_STATE_FORWARDING) {
             forwardingCount += sign;
         } else {
             sizeBytes += (long) sign * reservation.getSerializedSize();
         }
-        CapacityChange.Kind kind = getKind(reservation);
+    }
+
+    private void accountCapacity(Reservation reservation, CapacityChange.Kind kind, int sign) {
+
         if (kind != CapacityChange.Kind.RELEASE) {
             capacity.account(reservation, kind, sign);
         }
@@ -320,6 +400,9 @@ public final class ReservationTable {
     }
 
     private static CapacityChange.Kind getKind(Reservation reservation) {
+        if (!exists(reservation)) {
+            return CapacityChange.Kind.RELEASE;
+        }
         return switch (reservation.getState()) {
             case RESERVATION_STATE_HELD, RESERVATION_STATE_AWARDED -> CapacityChange.Kind.HOLD;
             case RESERVATION_STATE_CONFIRMED,

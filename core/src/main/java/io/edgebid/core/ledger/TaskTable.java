@@ -1,14 +1,12 @@
 package io.edgebid.core.ledger;
 
 import static java.util.Objects.requireNonNull;
-import static java.util.Objects.requireNonNullElse;
 
 import io.edgebid.core.model.Timing;
 import io.edgebid.core.proto.LedgerRecord;
 import io.edgebid.core.proto.TaskRecord;
 import io.edgebid.core.proto.TaskState;
 import java.util.Collection;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -37,14 +35,14 @@ public final class TaskTable {
     /** Not compressed, since a listing reads from every block. */
     private final RowQueue<TaskRecord> released = new RowQueue<>(TaskRecord.parser(), false);
 
-    private final Map<String, TaskRecord> byId = new LinkedHashMap<>();
+    private final Map<String, RowHandle<TaskRecord>> byId = new LinkedHashMap<>();
 
     /** Serves only scans. A look-up in a tree of this size misses the processor's cache at most levels. */
     private final NavigableSet<String> sortedIds = new TreeSet<>();
 
     private final GroupIndex<String, String, TaskRecord> byHost = new GroupIndex<>();
     private final GroupIndex<String, String, TaskRecord> byWinner = new GroupIndex<>();
-    private final Map<String, TaskRecord> pending = new LinkedHashMap<>();
+    private final Map<String, RowHandle<TaskRecord>> pending = new LinkedHashMap<>();
     private final Map<String, Long> moveNanos = new HashMap<>();
 
     private final Map<String, Long> cutoverNanos = new HashMap<>();
@@ -69,7 +67,7 @@ public final class TaskTable {
     }
 
     public @Nullable TaskRecord findById(String taskId) {
-        TaskRecord task = byId.get(taskId);
+        TaskRecord task = findLive(taskId);
         return task != null ? task : findReleased(taskId);
     }
 
@@ -80,7 +78,8 @@ public final class TaskTable {
 
     /** Returns null for a released task too. */
     public @Nullable TaskRecord findLive(String taskId) {
-        return byId.get(taskId);
+        RowHandle<TaskRecord> handle = byId.get(taskId);
+        return handle == null ? null : handle.row;
     }
 
     public boolean isFull() {
@@ -89,7 +88,7 @@ public final class TaskTable {
 
     /** Returns a live view of the tasks that are not released, in insertion order. */
     public Collection<TaskRecord> viewAll() {
-        return Collections.unmodifiableCollection(byId.values());
+        return RowHandle.viewRows(byId.values());
     }
 
     /** Returns the tasks whose id follows {@code taskId}, in id order. */
@@ -167,7 +166,7 @@ public final class TaskTable {
     }
 
     public List<TaskRecord> listPending() {
-        return List.copyOf(pending.values());
+        return pending.isEmpty() ? List.of() : List.copyOf(RowHandle.viewRows(pending.values()));
     }
 
     /** Counts the oldest released tasks that were released before {@code cutoffNanos}, or are displaced. */
@@ -217,32 +216,41 @@ public final class TaskTable {
 
     private void putLive(TaskRecord task, long timeNanos) {
         String taskId = task.getSpec().getId();
-        TaskRecord previous = byId.put(taskId, task);
-        if (previous == null) {
+        RowHandle<TaskRecord> handle = byId.get(taskId);
+        if (handle == null) {
+            handle = new RowHandle<>(NO_ROW);
+            byId.put(taskId, handle);
             sortedIds.add(taskId);
         }
-        updateIndexes(taskId, requireNonNullElse(previous, NO_ROW), task, timeNanos);
+        replaceRow(taskId, handle, task, timeNanos);
     }
 
-    /** Touches only the indexes whose keys change, since a move rewrites its row several times. */
-    private void updateIndexes(String taskId, TaskRecord previous, TaskRecord task, long timeNanos) {
+    /** Touches only the indexes whose keys change, since a move rewrites its row several times, and so does each state. */
+    private void replaceRow(String taskId, RowHandle<TaskRecord> handle, TaskRecord task, long timeNanos) {
+        TaskRecord previous = handle.row;
+        handle.row = task;
         String previousHost = findHost(previous);
         String host = findHost(task);
-        byHost.update(taskId, previousHost, host, task);
-        byWinner.update(taskId, findWinnerSite(previous), findWinnerSite(task), task);
-        if (host != null) {
-            minLimitMsByHost.merge(host, task.getSpec().getLatencyLimitMs(), Math::min);
+        byHost.update(taskId, previousHost, host, handle);
+        byWinner.update(taskId, findWinnerSite(previous), findWinnerSite(task), handle);
+        double limitMs = task.getSpec().getLatencyLimitMs();
+        if (host != null
+                && (!host.equals(previousHost) || limitMs < previous.getSpec().getLatencyLimitMs())) {
+            minLimitMsByHost.merge(host, limitMs, Math::min);
         }
         if (host == null && task.hasSpec()) {
-            pending.put(taskId, task);
+            pending.put(taskId, handle);
         } else if (previousHost == null) {
             pending.remove(taskId);
         }
-        if (!hasMoved(task)) {
+        if (hasMoved(task)) {
+            if (previous.getEpoch() != task.getEpoch()) {
+                moveNanos.put(taskId, timeNanos);
+            }
+        } else if (hasMoved(previous)) {
             moveNanos.remove(taskId);
-        } else if (previous.getEpoch() != task.getEpoch()) {
-            moveNanos.put(taskId, timeNanos);
         }
+
         if (task.hasCutoverDeadline() && !previous.getCutoverDeadline().equals(task.getCutoverDeadline())) {
             cutoverNanos.put(taskId, timeNanos + task.getCutoverDeadline().getTimeoutNanos());
         } else if (previous.hasCutoverDeadline() && !task.hasCutoverDeadline()) {
@@ -291,7 +299,7 @@ public final class TaskTable {
     }
 
     void export(Consumer<LedgerRecord.Builder> recordConsumer) {
-        byId.values()
+        viewAll()
                 .forEach(task -> recordConsumer.accept(LedgerRecord.newBuilder().setPutTask(task)));
     }
 
@@ -302,10 +310,11 @@ public final class TaskTable {
     /** Fills this empty table without reading any row, which would miss the processor's cache several times. */
     void copyRowsFrom(TaskTable source) {
         byId.putAll(source.byId);
+        byId.replaceAll((_, handle) -> new RowHandle<>(handle.row));
         sortedIds.addAll(source.sortedIds);
-        byHost.copyRowsFrom(source.byHost);
-        byWinner.copyRowsFrom(source.byWinner);
-        pending.putAll(source.pending);
+        byHost.copyRowsFrom(source.byHost, byId);
+        byWinner.copyRowsFrom(source.byWinner, byId);
+        source.pending.keySet().forEach(taskId -> pending.put(taskId, byId.get(taskId)));
         released.copyRowsFrom(source.released);
         moveNanos.putAll(source.moveNanos);
         cutoverNanos.putAll(source.cutoverNanos);
@@ -313,7 +322,7 @@ public final class TaskTable {
         sizeBytes = source.sizeBytes;
         counts.copyFrom(source.counts);
         if (!source.blobs.viewBlobs().isEmpty()) {
-            byId.values().forEach(task -> accountBlobs(task, 1));
+            viewAll().forEach(task -> accountBlobs(task, 1));
         }
     }
 
@@ -332,12 +341,12 @@ public final class TaskTable {
 
     /** Returns whether the task existed and was not released. */
     private boolean removeLive(String taskId) {
-        TaskRecord task = byId.remove(taskId);
-        if (task != null) {
+        RowHandle<TaskRecord> handle = byId.remove(taskId);
+        if (handle != null) {
             sortedIds.remove(taskId);
-            updateIndexes(taskId, task, NO_ROW, Timing.NEVER);
+            replaceRow(taskId, handle, NO_ROW, Timing.NEVER);
         }
-        return task != null;
+        return handle != null;
     }
 
     private void accountBlobs(TaskRecord task, int sign) {

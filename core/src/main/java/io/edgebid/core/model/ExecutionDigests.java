@@ -1,5 +1,6 @@
 package io.edgebid.core.model;
 
+import io.edgebid.core.proto.Checkpoint;
 import io.edgebid.core.proto.ExecutionStatus;
 
 /**
@@ -12,17 +13,29 @@ public final class ExecutionDigests {
 
     private ExecutionDigests() {}
 
-    /** Covers what the leader must not miss: each revision, and each running time that it stores. */
-    public static long computeHash(ExecutionStatus status) {
+    /**
+     * Covers what the leader must not miss: each revision, and each running time and state that it stores.
+     *
+     * @param stateHash from {@link #computeStateHash}
+     */
+    public static long computeHash(ExecutionStatus status, long stateHash) {
         long period =
                 Checkpoints.countRunningTimeIntervals(status.getCheckpoint().getElapsedMs());
-        return mixBits(mixBits(mixBits(status.getExecutionId()) + status.getRevision()) + period);
+        return mixBits(mixBits(mixBits(status.getExecutionId()) + status.getRevision()) + period + stateHash);
     }
 
-    /** Covers what an origin stores of a ready execution at another site. */
-    public static long computeHash(long attemptId, long fencingToken, long runningTimeMs) {
-        return mixBits(
-                mixBits(mixBits(attemptId) + fencingToken) + Checkpoints.countRunningTimeIntervals(runningTimeMs));
+    /** Identifies an execution's latest state, which is that of {@code previousHash} if {@code status} has none. */
+    public static long computeStateHash(ExecutionStatus status, long previousHash) {
+        Checkpoint checkpoint = status.getCheckpoint();
+        return checkpoint.getVersionsCount() == 0
+                ? previousHash
+                : mixBits(mixBits(Checkpoints.getVersion(checkpoint).getElapsedMs())
+                        + checkpoint.getStored().getState().getSequenceNumber());
+    }
+
+    /** Covers what an origin stores of a ready execution at another site, apart from its state and running time. */
+    public static long computeHash(long attemptId, long fencingToken, String endpoint, long firstStateBytes) {
+        return mixBits(mixBits(mixBits(mixBits(attemptId) + fencingToken) + endpoint.hashCode()) + firstStateBytes);
     }
 
     private static long mixBits(long value) {

@@ -26,6 +26,13 @@ public record Progress(
     public static final Progress NONE =
             new Progress(null, null, null, null, Long.MAX_VALUE, null, Retries.NONE, List.of());
 
+    /** Takes a running time of the current epoch that has come without a status. */
+    public Progress withRunningTime(long runningTimeMs, long nowNanos) {
+        Input.Active status = new Input.Active(Input.Service.POSSIBLE, runningTimeMs, 0, false);
+        Report merged = Report.merge(report, status, /* stale= */ true, nowNanos);
+        return new Progress(search, step, requestAge, precopy, minCutoverNanos, merged, retries, sent);
+    }
+
     public record Sent(Command command, long timeNanos) {}
 
     /** How far the search is; null while its negotiation is open. */

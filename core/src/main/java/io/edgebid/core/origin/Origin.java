@@ -5,6 +5,7 @@ import io.edgebid.core.lease.SiteLeaseGrantor;
 import io.edgebid.core.lease.WorkerLeases;
 import io.edgebid.core.ledger.ReservationTable;
 import io.edgebid.core.ledger.TaskTable;
+import io.edgebid.core.model.Checkpoints;
 import io.edgebid.core.model.Cutovers;
 import io.edgebid.core.model.ExecutionDigests;
 import io.edgebid.core.model.Timing;
@@ -34,6 +35,7 @@ import io.edgebid.core.proto.PlacementStatus;
 import io.edgebid.core.proto.RefusalReason;
 import io.edgebid.core.proto.Reservation;
 import io.edgebid.core.proto.SubmitTask;
+import io.edgebid.core.proto.TaskProgress;
 import io.edgebid.core.proto.TaskRecord;
 import io.edgebid.core.proto.TaskSpec;
 import java.util.HashSet;
@@ -222,6 +224,30 @@ public final class Origin implements SiteLeaseGrantor.Listener {
         }
     }
 
+    /** Stores a guest's periodic state and running time. No move depends on them, except one that is being prepared. */
+    public void handleProgress(String host, TaskProgress progress) {
+        TaskRecord task = tasks.findLive(progress.getTaskId());
+        if (task == null
+                || TaskTable.hasEnded(task)
+                || task.getEpoch() != progress.getEpoch()
+                || task.getPlacement().getHoldId() != progress.getHoldId()
+                || !task.getPlacement().getSite().equals(host)
+                || progress.getCheckpoint().hasBlob()) {
+            return;
+        }
+        TaskRecord merged = ReportedStatus.mergeProgress(task, progress);
+        if (merged != null) {
+            writer.saveProgress(merged);
+        }
+        driver.recordRunningTime(
+                progress.getTaskId(),
+                Math.max(progress.getRunningTimeMs(), progress.getCheckpoint().getElapsedMs()));
+        if (task.hasPreparation()) {
+            driver.reconcile(progress.getTaskId(), new Input.Tick());
+        }
+        leases.acknowledgeProgress(host, progress.getId());
+    }
+
     /** Returns the row with what the status of its placement reports, or null if that is nothing new. */
     private @Nullable TaskRecord observeStatus(TaskRecord task, String site, PlacementStatus status, boolean stale) {
         if (TaskTable.hasEnded(task)) {
@@ -337,15 +363,18 @@ public final class Origin implements SiteLeaseGrantor.Listener {
         for (TaskRecord task : tasks.listPlacedAt(host)) {
             Placement placement = task.getPlacement();
             if (placement.getConfirmed() && !listedAttemptIds.contains(placement.getAttemptId())) {
-                if (!placement.getReady()) {
+                // Only a status clears an error, which the execution's first checkpoint does.
+                boolean errorObsolete = !task.getCheckpointError().isEmpty()
+                        && Checkpoints.getVersion(task.getCheckpoint()).getFencingToken()
+                                == placement.getFencingToken();
+                if (!placement.getReady() || errorObsolete) {
                     return false;
                 }
                 digest += ExecutionDigests.computeHash(
                         placement.getAttemptId(),
                         placement.getFencingToken(),
-                        Math.max(
-                                placement.getRunningTimeMs(),
-                                task.getCheckpoint().getElapsedMs()));
+                        placement.getEndpoint(),
+                        placement.getFirstStateBytes());
             }
         }
         return digest == omittedDigest;

@@ -97,6 +97,13 @@ final class ReconcilerDriver {
                 codec.decodeTask(row, progress), progress, factsFactory.apply(row), context.getNowNanos());
     }
 
+    void recordRunningTime(String taskId, long runningTimeMs) {
+        Entry entry = entriesByTaskId.get(taskId);
+        if (entry != null) {
+            entry.progress = entry.progress.withRunningTime(runningTimeMs, context.getNowNanos());
+        }
+    }
+
     /** No live task or other submission may have the id of {@code draft}. */
     void submitTask(TaskRecord draft, Input.Requested request) {
         entriesByTaskId.computeIfAbsent(draft.getSpec().getId(), _ -> new Entry()).draft = draft;

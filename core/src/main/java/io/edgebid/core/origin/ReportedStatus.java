@@ -6,6 +6,7 @@ import io.edgebid.core.proto.Checkpoint;
 import io.edgebid.core.proto.Placement;
 import io.edgebid.core.proto.PlacementPhase;
 import io.edgebid.core.proto.PlacementStatus;
+import io.edgebid.core.proto.TaskProgress;
 import io.edgebid.core.proto.TaskRecord;
 import org.jspecify.annotations.Nullable;
 
@@ -110,6 +111,22 @@ final class ReportedStatus {
                         placement.getRunningTimeMs(), status.getCheckpoint().getElapsedMs()))
                 .setCompleted(placement.getCompleted() || status.getCompleted())
                 .build();
+    }
+
+    /** Returns null if nothing is new. */
+    static @Nullable TaskRecord mergeProgress(TaskRecord task, TaskProgress progress) {
+        boolean stateChanged = Checkpoints.hasNewerState(progress.getCheckpoint(), task.getCheckpoint());
+        Checkpoint checkpoint = stateChanged ? progress.getCheckpoint() : task.getCheckpoint();
+        boolean runningTimeChanged = progress.getRunningTimeMs()
+                > Math.max(checkpoint.getElapsedMs(), task.getPlacement().getRunningTimeMs());
+        if (!stateChanged && !runningTimeChanged) {
+            return null;
+        }
+        TaskRecord.Builder changed = task.toBuilder();
+        if (runningTimeChanged) {
+            changed.setPlacement(task.getPlacement().toBuilder().setRunningTimeMs(progress.getRunningTimeMs()));
+        }
+        return (stateChanged ? changed.setCheckpoint(checkpoint) : changed).build();
     }
 
     /** Takes what the task is doing now, from the newest status of a host that the origin reaches. */

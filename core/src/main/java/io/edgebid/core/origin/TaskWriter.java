@@ -19,6 +19,11 @@ final class TaskWriter {
         this.forwarding = forwarding;
     }
 
+    /** Stores a row in which only the checkpoint or the running time is new, which causes no event. */
+    void saveProgress(TaskRecord task) {
+        context.write(LedgerRecord.newBuilder().setPutTask(task));
+    }
+
     TaskRecord saveTask(TaskRecord.Builder builder) {
         forwarding.update(builder);
         if (builder.hasPlacement() && builder.getCheckpoint().hasStored()) {

@@ -211,6 +211,7 @@ public final class EnvelopeRouter {
                         CLAIMS,
                         RELAYED_STATUS,
                         STATE_AUDIT,
+                        PROGRESS,
                         TABLE_REPLY,
                         LISTING,
                         BODY_NOT_SET -> {}

@@ -37,7 +37,9 @@ public final class InlineStateQueue {
     /** A task runs nowhere, or a move waits, until one of these has arrived. */
     private final Map<Key, Entry> urgentEntries = new LinkedHashMap<>();
 
-    private final Map<Key, Entry> periodicEntries = new LinkedHashMap<>();
+    private final Map<Key, Entry> otherEntries = new LinkedHashMap<>();
+    /** The periodic states, which take only the room that the others leave. */
+    private final Map<Key, Entry> progressEntries = new LinkedHashMap<>();
     /** The messages that have just left the queue. A sender's timer, which began earlier, repeats them needlessly. */
     private final Map<Key, SentMessage> sentMessages = new HashMap<>();
 
@@ -52,7 +54,11 @@ public final class InlineStateQueue {
     }
 
     public boolean isEmpty() {
-        return urgentEntries.isEmpty() && periodicEntries.isEmpty();
+        return !hasWaitingStatuses() && progressEntries.isEmpty();
+    }
+
+    private boolean hasWaitingStatuses() {
+        return !urgentEntries.isEmpty() || !otherEntries.isEmpty();
     }
 
     /** The site has received the envelope that left at {@code sentNanos}. */
@@ -67,7 +73,7 @@ public final class InlineStateQueue {
 
     /** Queues the states that must wait, and returns the messages to send now. */
     public List<SiteMessage> filterMessages(String site, List<SiteMessage> messages, long nowNanos) {
-        if (isEmpty() && !containsState(messages)) {
+        if (!hasWaitingStatuses() && !containsState(messages)) {
             return messages;
         }
         List<SiteMessage> passed = new ArrayList<>();
@@ -77,10 +83,10 @@ public final class InlineStateQueue {
                     // The waiting status would arrive later, and undo this one.
                     Key key = createKey(site, message);
                     urgentEntries.remove(key);
-                    periodicEntries.remove(key);
+                    otherEntries.remove(key);
                 }
                 passed.add(message);
-            } else if (isEmpty()
+            } else if ((message.hasProgress() ? isEmpty() : !hasWaitingStatuses())
                     && !isRepetition(site, message, nowNanos)
                     && window.getFreeBytes(site, nowNanos) >= message.getSerializedSize()) {
                 window.recordSend(site, message.getSerializedSize(), nowNanos, isAwaited(message));
@@ -96,7 +102,35 @@ public final class InlineStateQueue {
     public void takeMessages(long nowNanos, BiConsumer<String, SiteMessage> sender) {
         sentMessages.values().removeIf(sent -> nowNanos - sent.sentNanos() >= Timing.REPLY_TIMEOUT);
         takeMessages(urgentEntries, nowNanos, sender);
-        takeMessages(periodicEntries, nowNanos, sender);
+        takeMessages(otherEntries, nowNanos, sender);
+        takeProgress(nowNanos, sender);
+    }
+
+    /** Waits for a free frame and then fills the window, since each envelope costs both leaders far more than a state in it. */
+    private void takeProgress(long nowNanos, BiConsumer<String, SiteMessage> sender) {
+        if (progressEntries.isEmpty() || !window.isOpen(nowNanos)) {
+            return;
+        }
+        Iterator<Map.Entry<Key, Entry>> iterator = progressEntries.entrySet().iterator();
+        while (iterator.hasNext()) {
+            Map.Entry<Key, Entry> next = iterator.next();
+            String site = next.getKey().site();
+            Entry entry = next.getValue();
+            int sizeBytes = entry.message().getSerializedSize();
+            if (nowNanos - entry.replacedNanos() > Timing.LINK_TIMEOUT) {
+                iterator.remove();
+            } else if (window.getFreeBytes(site, nowNanos) >= sizeBytes) {
+                iterator.remove();
+                window.recordSend(site, sizeBytes, nowNanos, isLate(entry, nowNanos));
+                sender.accept(site, entry.message());
+            } else if (window.getFreeBytes(null, nowNanos) < sizeBytes) {
+                return;
+            }
+        }
+    }
+
+    private static boolean isLate(Entry entry, long nowNanos) {
+        return nowNanos - entry.queuedNanos() > Timing.SITE_LEASE_RENEWAL_INTERVAL / 2;
     }
 
     private void takeMessages(Map<Key, Entry> entries, long nowNanos, BiConsumer<String, SiteMessage> sender) {
@@ -112,7 +146,7 @@ public final class InlineStateQueue {
             } else if ((open && window.canSend(site, nowNanos)) || isWithinMinimum(site, message)) {
                 sentMessages.put(next.getKey(), new SentMessage(removeLease(message), nowNanos));
                 iterator.remove();
-                boolean late = nowNanos - next.getValue().queuedNanos() > Timing.SITE_LEASE_RENEWAL_INTERVAL / 2;
+                boolean late = isLate(next.getValue(), nowNanos);
                 window.recordSend(site, message.getSerializedSize(), nowNanos, late || isAwaited(message));
                 sender.accept(site, message);
                 open = window.isOpen(nowNanos);
@@ -131,7 +165,8 @@ public final class InlineStateQueue {
     private void queueMessage(String site, SiteMessage message, long nowNanos, List<SiteMessage> passed) {
         switch (message.getBodyCase()) {
             case LEASE_REQUEST -> passed.add(queueStatuses(site, message.getLeaseRequest(), nowNanos));
-            case STATUS -> queueStatus(site, message.getStatus(), nowNanos);
+            case STATUS -> addEntry(site, message, isUrgent(message.getStatus()), nowNanos);
+            case PROGRESS -> putEntry(progressEntries, createKey(site, message), message, nowNanos);
             case PREPARE -> {
                 addEntry(site, message, /* urgent= */ false, nowNanos);
                 passed.add(toMessage(
@@ -157,9 +192,9 @@ public final class InlineStateQueue {
                 passed.addStatuses(status);
                 continue;
             }
-            PlacementStatus queued = queueStatus(site, status, nowNanos);
+            addEntry(site, SiteMessage.newBuilder().setStatus(status).build(), isUrgent(status), nowNanos);
             if (!Checkpoints.isStopped(status)) {
-                passed.addStatuses(queued.toBuilder()
+                passed.addStatuses(status.toBuilder()
                         .setCheckpoint(
                                 status.getCheckpoint().toBuilder().clearState().clearVersions()));
             }
@@ -167,36 +202,23 @@ public final class InlineStateQueue {
         return SiteMessage.newBuilder().setLeaseRequest(passed).build();
     }
 
-    /** Returns the status as it is queued: with a checkpoint error if the origin's copy has fallen behind. */
-    private PlacementStatus queueStatus(String site, PlacementStatus status, long nowNanos) {
-        SiteMessage message = SiteMessage.newBuilder().setStatus(status).build();
-        Entry previous = periodicEntries.get(createKey(site, message));
-        if (previous != null
-                && !isUrgent(status)
-                && nowNanos - previous.queuedNanos() > Checkpoints.MAX_COPY_DELAY
-                && status.getCheckpointError().isEmpty()) {
-            message = SiteMessage.newBuilder()
-                    .setStatus(status.toBuilder().setCheckpointError(Checkpoints.COPY_DELAY_ERROR))
-                    .build();
-        }
-        addEntry(site, message, isUrgent(status), nowNanos);
-        return message.getStatus();
-    }
-
-    /** A replacement keeps the position of its predecessor, so under overload no task starves. */
     private void addEntry(String site, SiteMessage message, boolean urgent, long nowNanos) {
         if (isRepetition(site, message, nowNanos)) {
             return;
         }
         Key key = createKey(site, message);
         if (urgent) {
-            periodicEntries.remove(key);
+            otherEntries.remove(key);
         }
-        (urgent ? urgentEntries : periodicEntries)
-                .merge(
-                        key,
-                        new Entry(message, nowNanos, nowNanos),
-                        (previous, _) -> new Entry(message, previous.queuedNanos(), nowNanos));
+        putEntry(urgent ? urgentEntries : otherEntries, key, message, nowNanos);
+    }
+
+    /** A replacement keeps the position of its predecessor, so under overload no task starves. */
+    private static void putEntry(Map<Key, Entry> entries, Key key, SiteMessage message, long nowNanos) {
+        entries.merge(
+                key,
+                new Entry(message, nowNanos, nowNanos),
+                (previous, _) -> new Entry(message, previous.queuedNanos(), nowNanos));
     }
 
     private boolean isRepetition(String site, SiteMessage message, long nowNanos) {
@@ -220,6 +242,7 @@ public final class InlineStateQueue {
             case PREPARE -> isSignificant(message.getPrepare().getCheckpoint());
             case CONFIRM -> isSignificant(message.getConfirm().getCheckpoint());
             case STATUS -> isSignificant(message.getStatus().getCheckpoint());
+            case PROGRESS -> isSignificant(message.getProgress().getCheckpoint());
             case RELAYED_STATUS ->
                 isSignificant(message.getRelayedStatus().getStatus().getCheckpoint());
             case LEASE_REQUEST ->
@@ -249,6 +272,14 @@ public final class InlineStateQueue {
                         kind,
                         message.getRelayedStatus().getOrigin(),
                         message.getRelayedStatus().getStatus().getAttempt());
+            case PROGRESS ->
+                new Key(
+                        site,
+                        kind,
+                        "",
+                        Attempt.newBuilder()
+                                .setHoldId(message.getProgress().getHoldId())
+                                .build());
             default -> new Key(site, kind, "", message.getStatus().getAttempt());
         };
     }

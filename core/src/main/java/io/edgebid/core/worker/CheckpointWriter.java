@@ -33,6 +33,7 @@ final class CheckpointWriter {
     /** That of the latest checkpoint that was created. */
     private @Nullable StoredState reportedPointer;
 
+    private boolean inlineStateUnreported;
     private boolean writingBlob;
     /** A status waits for the saver. Otherwise its result leaves with the next heartbeat. */
     private boolean awaited;
@@ -91,8 +92,9 @@ final class CheckpointWriter {
         return saver == null ? 0 : saver.getLateFirstStateBytes();
     }
 
-    boolean hasUnreportedPointer() {
-        return saver != null && !Objects.equals(saver.findPointer(), reportedPointer);
+    /** Returns whether {@link #createCheckpoint} has a small or stored state that no earlier call has returned. */
+    boolean hasUnreportedState() {
+        return inlineStateUnreported || (saver != null && !Objects.equals(saver.findPointer(), reportedPointer));
     }
 
     /**
@@ -172,6 +174,7 @@ final class CheckpointWriter {
     }
 
     Checkpoint createCheckpoint() {
+        inlineStateUnreported = false;
         Checkpoint stored = saver == null ? null : saver.createCheckpoint();
         if (stored != null) {
             reportedPointer = stored.getStored();
@@ -220,6 +223,7 @@ final class CheckpointWriter {
                 saver.setSmallState(state);
             }
             inlineNanos = nowNanos;
+            inlineStateUnreported = true;
             blob = null;
             return true;
         }

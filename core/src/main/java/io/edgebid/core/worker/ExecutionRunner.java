@@ -26,8 +26,8 @@ final class ExecutionRunner {
     /** A killed process keeps its slots until it is gone. A start waits for that rather than fail for lack of them: 2 s, in steps, so that a pause does not count. */
     private static final int KILL_TIMEOUT_STEP_COUNT = 20;
 
-    /** A heartbeat lists this many executions in turn even if they are unchanged, which keeps their running times fresh. */
-    private static final int ROTATED_STATUS_COUNT = 8;
+    /** A node with this many executions lists them even if they are unchanged, which keeps their running times fresh. */
+    private static final int MAX_ALWAYS_LISTED_COUNT = 8;
 
     /** @param expiryNanos the end of its leases so far. After that the leader may have restarted the task elsewhere */
     private record DeferredStart(
@@ -56,7 +56,6 @@ final class ExecutionRunner {
     /** No running execution's lease expires before this time, since a renewal only extends a lease. */
     private long earliestExpiryNanos = Long.MAX_VALUE;
 
-    private int rotationIndex;
     private int remainingKillStepCount;
     private long leaseExpiryCount;
     private boolean shuttingDown;
@@ -110,17 +109,16 @@ final class ExecutionRunner {
         changes.clear();
         List<ExecutionStatus> statuses = new ArrayList<>(stopped.values());
         boolean hasLeader = nowNanos < leases.getExpiryNanos(null);
-        rotationIndex = (rotationIndex + ROTATED_STATUS_COUNT) % Math.max(1, running.size());
-        int index = 0;
+        boolean required = running.size() <= MAX_ALWAYS_LISTED_COUNT;
         for (RunningExecution execution : running.values()) {
-            boolean rotated = Math.floorMod(index++ - rotationIndex, running.size()) < ROTATED_STATUS_COUNT;
-            if (!hasLeader) {
-
-                statuses.add(execution.describeProgress(/* withState= */ false));
-            } else if (!digestMatched || rotated || execution.isHeartbeatDue(nowNanos)) {
-                statuses.add(execution.describeForHeartbeat(running.size(), nowNanos));
+            ExecutionStatus status = hasLeader
+                    ? execution.describeForHeartbeat(running.size(), digestMatched, required, nowNanos)
+                    : execution.describeProgress(/* withState= */ false);
+            if (status != null) {
+                statuses.add(status);
             }
         }
+
         return statuses;
     }
 

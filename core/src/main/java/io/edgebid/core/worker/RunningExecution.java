@@ -55,6 +55,10 @@ final class RunningExecution {
     private boolean described;
     private long reportedElapsedMs;
     private long reportedHash;
+    /** Of the newest state in a status, and the running time with which that was first reported. */
+    private long stateHash;
+
+    private long stateElapsedMs;
     /** {@link #reportedHash} as of the latest heartbeat that listed this execution. */
     private long listedHash;
 
@@ -205,17 +209,16 @@ final class RunningExecution {
     }
 
     /** Returns whether a leader that has this execution's latest status needs another with the next heartbeat. */
-    boolean isHeartbeatDue(long nowNanos) {
+    private boolean isHeartbeatDue() {
+        long elapsedMs = runningTime.getElapsedMs();
         return !described
                 || reportedHash != listedHash
                 || stopReason != null
                 || completionTaken
-                || Checkpoints.countRunningTimeIntervals(runningTime.getElapsedMs())
-                        > Checkpoints.countRunningTimeIntervals(reportedElapsedMs)
-                || (nowNanos - checkpointNanos >= CHECKPOINT_INTERVAL
-                        && (checkpoints.usesStore()
-                                || !execution.getProgress().state().isEmpty()))
-                || checkpoints.hasUnreportedPointer();
+                // A new state has the running time too.
+                || (Checkpoints.countRunningTimeIntervals(elapsedMs - stateElapsedMs) > 0
+                        && Checkpoints.countRunningTimeIntervals(elapsedMs)
+                                > Checkpoints.countRunningTimeIntervals(reportedElapsedMs));
     }
 
     /** Returns this execution's part of the {@linkplain ExecutionDigests digest}. */
@@ -232,14 +235,27 @@ final class RunningExecution {
         }
     }
 
-    /** Only a heartbeat takes the periodic checkpoint, since it replaces any status that has not been sent. */
-    ExecutionStatus describeForHeartbeat(int executionCount, long nowNanos) {
+    /**
+     * Returns null if the leader needs no status. Only a heartbeat takes the periodic checkpoint, since it replaces any status that
+     * has not been sent.
+     *
+     * @param digestMatched the leader has had every earlier status and state
+     * @param required the status is listed even if it is unchanged
+     */
+    @Nullable
+    ExecutionStatus describeForHeartbeat(int executionCount, boolean digestMatched, boolean required, long nowNanos) {
         boolean checkpointDue = nowNanos - checkpointNanos >= CHECKPOINT_INTERVAL;
         if (checkpointDue) {
             checkpointNanos = nowNanos;
             offerState(executionCount, nowNanos);
         }
-        ExecutionStatus status = describeProgress(checkpointDue || checkpoints.hasUnreportedPointer());
+        // The leader copies a blob only for as long as statuses name it.
+        boolean withState =
+                checkpoints.hasUnreportedState() || (checkpointDue && (!digestMatched || getBlob() != null));
+        if (digestMatched && !required && !withState && !isHeartbeatDue()) {
+            return null;
+        }
+        ExecutionStatus status = describeProgress(withState);
         listedHash = reportedHash;
         return status;
     }
@@ -289,7 +305,12 @@ final class RunningExecution {
                 .setNotReadyReason(progress.notReadyReason())
                 .build();
         reportedElapsedMs = status.getCheckpoint().getElapsedMs();
-        reportedHash = ExecutionDigests.computeHash(status);
+        long newStateHash = ExecutionDigests.computeStateHash(status, stateHash);
+        if (newStateHash != stateHash) {
+            stateHash = newStateHash;
+            stateElapsedMs = reportedElapsedMs;
+        }
+        reportedHash = ExecutionDigests.computeHash(status, stateHash);
         return status;
     }
 

@@ -13,6 +13,7 @@ import io.edgebid.core.proto.PlacementPhase;
 import io.edgebid.core.proto.PlacementStatus;
 import io.edgebid.core.proto.Prepare;
 import io.edgebid.core.proto.SiteMessage;
+import io.edgebid.core.proto.TaskProgress;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -105,21 +106,21 @@ class InlineStateQueueTest {
     }
 
     @Test
-    void stateThatHasWaitedForFiveSecondsShowsAnError() {
+    void periodicStatesWaitBehindAStopAndReplaceTheirPredecessors() {
         fillWindow();
-        assertThat(renewAndGetError()).isEmpty();
+        SiteMessage stop = toMessage(createStatus(3, SUSPENDED, 'c'));
+        for (SiteMessage message :
+                List.of(createProgress(1, 'a'), createProgress(2, 'a'), createProgress(1, 'b'), stop)) {
+            assertThat(sendMessage(message)).isEmpty();
+        }
 
-        nowNanos += Timing.fromMillis(5001);
-
-        assertThat(renewAndGetError()).isEqualTo(Checkpoints.COPY_DELAY_ERROR);
+        assertThat(acknowledgeAndTake()).containsExactly(stop, createProgress(1, 'b'), createProgress(2, 'a'));
     }
 
-    private String renewAndGetError() {
-        return sendMessage(createRenewal(createStatus(1, READY, 'a')))
-                .getFirst()
-                .getLeaseRequest()
-                .getStatuses(0)
-                .getCheckpointError();
+    private static SiteMessage createProgress(int holdId, char content) {
+        return SiteMessage.newBuilder()
+                .setProgress(TaskProgress.newBuilder().setHoldId(holdId).setCheckpoint(createCheckpoint(content)))
+                .build();
     }
 
     /** Leaves the queue empty. */

@@ -39,13 +39,12 @@ class RenewalDigestTest extends AbstractProtocolTest {
 
         city.advanceMillis(8000);
 
-        assertThat(listRequests(renewals))
-                .hasSizeGreaterThan(5)
-                .allMatch(request -> request.getStatusesCount() < TASK_COUNT / 2);
-        assertThat(listRequests(renewals).stream().flatMap(request -> request.getStatusesList().stream()))
+        assertThat(listRequests(renewals)).hasSizeGreaterThan(5).allMatch(request -> request.getStatusesCount() == 0);
+        assertThat(renewals.listMessages())
                 .as("each running time is still reported")
-                .map(status -> status.getAttempt().getTaskId())
+                .map(message -> message.getProgress().getTaskId())
                 .containsAll(taskIds);
+
         assertAllReady();
     }
 

@@ -240,6 +240,7 @@ final class FrameRules {
             entry(".offers", FRAME_BOUNDED),
             entry(".peers", FRAME_BOUNDED),
             entry(".policy", FRAME_BOUNDED),
+            entry(".progress_ids", FRAME_BOUNDED),
             entry(".origin_fractions", FRAME_BOUNDED),
             entry(".quarantined_slots", FRAME_BOUNDED),
             entry(".queries", FRAME_BOUNDED),

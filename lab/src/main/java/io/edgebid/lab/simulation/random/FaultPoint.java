@@ -127,7 +127,7 @@ enum FaultPoint {
             case MOVE_NOTICE -> MOVE_NOTICE;
             case RELEASE, RELAYED_RELEASE -> RELEASE;
             case STATUS -> classifyStatus(message.getStatus());
-            case RELAYED_STATUS -> OTHER_STATUS;
+            case RELAYED_STATUS, PROGRESS -> OTHER_STATUS;
             case PROBE, PROBE_REPLY, FAILURE_REPORT, DRAIN, CLAIMS, CLAIM_QUOTES, STATE_AUDIT, BODY_NOT_SET -> PROBE;
             case LEASE_REQUEST, LISTING -> LEASE_REQUEST;
             case LEASE_GRANT, LISTING_REQUEST -> LEASE_GRANT;

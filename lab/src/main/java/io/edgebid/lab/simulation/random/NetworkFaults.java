@@ -266,6 +266,7 @@ final class NetworkFaults implements SimulationListener {
                     CLAIMS,
                     CLAIM_QUOTES,
                     STATE_AUDIT,
+                    PROGRESS,
                     TABLE_REQUEST,
                     TABLE_REPLY,
                     LISTING_REQUEST,
