@@ -87,6 +87,7 @@ public final class CongestionWindow<P> {
 
     private long nextProbeNanos = Timing.NEVER;
     private boolean congested;
+    private long congestionNanos = Timing.NEVER;
     /** The latest estimate of the wait in the link's queue, and its time. */
     private long queueDelayNanos;
 
@@ -116,9 +117,9 @@ public final class CongestionWindow<P> {
         return (long) windowBytes;
     }
 
-    /** Returns whether the window still doubles, and so says little about the link's rate. */
-    public boolean isInSlowStart() {
-        return windowBytes < slowStartLimitBytes;
+    /** Returns whether the link has been full of late. Otherwise the window says little about its rate. */
+    public boolean hasMetQueue(long nowNanos) {
+        return nowNanos - congestionNanos < Timing.LINK_TIMEOUT;
     }
 
     /** Frames to a peer that has stopped acknowledging count only against that peer. */
@@ -207,6 +208,7 @@ public final class CongestionWindow<P> {
             path.delayedNanos = gain < 0 ? Math.min(path.delayedNanos, nowNanos) : Long.MAX_VALUE;
             // A pause of either machine delays the frames that were in flight. Only a queue delays the later ones too.
             if (gain >= 0 || sentNanos >= path.delayedNanos) {
+                congestionNanos = gain < 0 ? nowNanos : congestionNanos;
                 adjustWindow(urgency, gain, acknowledgedBytes, limitedBytes, queueEmpty);
             }
         }

@@ -150,9 +150,42 @@ public final class MemoryDisk implements Disk {
             undoLog.add(new Change(content.getSize(), offset, ByteBuffer.wrap(content.copyBytes(offset, length))));
         }
 
+        /** Appended bytes replace zeros, which they are if only a later range makes the file's size durable. */
+        void beginWrite(int offset, int length) {
+            byte[] previous = content.copyBytes(offset, length);
+            undoLog.add(new Change(
+                    content.getSize(),
+                    offset,
+                    ByteBuffer.wrap(previous.length == length ? previous : Arrays.copyOf(previous, length))));
+        }
+
         void revertChange(Change change) {
             content.writeBytes(change.offset(), change.previousData());
             content.setSize(change.previousSize());
+        }
+
+        /** No power loss then undoes a change within this range, or leaves the file shorter than it. */
+        void keepChanges(int offset, int length) {
+            int end = offset + length;
+            if (end > content.getSize()) {
+                throw new IllegalArgumentException("a range must end by " + content.getSize() + ", got " + end);
+            }
+            List<Change> kept = new ArrayList<>();
+            for (Change change : undoLog) {
+                int size = Math.max(change.previousSize(), end);
+                ByteBuffer data = change.previousData();
+                int headLength = Math.clamp(offset - change.offset(), 0, data.remaining());
+                int tailStart = Math.clamp(end - change.offset(), 0, data.remaining());
+                if (headLength > 0) {
+                    kept.add(new Change(size, change.offset(), data.slice(0, headLength)));
+                }
+                if (tailStart < data.remaining()) {
+                    kept.add(new Change(
+                            size, change.offset() + tailStart, data.slice(tailStart, data.remaining() - tailStart)));
+                }
+            }
+            undoLog.clear();
+            undoLog.addAll(kept);
         }
 
         void tearChanges(RandomGenerator random) {
@@ -203,7 +236,7 @@ public final class MemoryDisk implements Disk {
         public void write(long offset, ByteBuffer data) throws IOException {
             int start = Math.toIntExact(offset);
             runOperation(Operation.WRITE, () -> {
-                inode.beginChange(start, data.remaining());
+                inode.beginWrite(start, data.remaining());
                 inode.content.writeBytes(start, data.duplicate());
             });
         }
@@ -220,6 +253,11 @@ public final class MemoryDisk implements Disk {
         @Override
         public void sync() throws IOException {
             runOperation(Operation.SYNC, inode.undoLog::clear);
+        }
+
+        @Override
+        public void syncRange(long offset, long length) throws IOException {
+            runOperation(Operation.SYNC, () -> inode.keepChanges(Math.toIntExact(offset), Math.toIntExact(length)));
         }
 
         @Override

@@ -133,6 +133,13 @@ public final class EmulatedDisk implements Disk {
         }
 
         @Override
+        public void syncRange(long offset, long length) throws IOException {
+            long endNanos = drawSyncEndNanos();
+            file.syncRange(offset, length);
+            sleepUntil(endNanos);
+        }
+
+        @Override
         public void close() throws IOException {
             file.close();
         }

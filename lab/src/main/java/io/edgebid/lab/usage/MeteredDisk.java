@@ -69,6 +69,11 @@ record MeteredDisk(Disk disk, DiskCounters counters) implements Disk {
         }
 
         @Override
+        public void syncRange(long offset, long length) throws IOException {
+            counters.measureSync(() -> file.syncRange(offset, length));
+        }
+
+        @Override
         public void close() throws IOException {
             file.close();
         }

@@ -12,6 +12,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Tasks move between two sites. A gap runs from the stop until the winner's file has the final state. */
 class StateCutoverTest {
@@ -29,7 +30,8 @@ class StateCutoverTest {
         "150, 1, 24, 0.02, 100, 200",
         "150, 1, 3, 1000, 10000, 100",
         "150, 1, 1, 1000, 100, 150",
-        "150, 1, 3, 1000, 100, 400"
+        "150, 1, 3, 1000, 100, 184",
+        "150, 1, 24, 1000, 100, 400"
     })
     void burstKeepsTheLinkFullAndItsGapsShort(
             int taskCount, int sizeMib, int machineCount, double changedShare, double mbps, double maxGapMillis) {
@@ -58,6 +60,19 @@ class StateCutoverTest {
         city.runUntil(() -> !gapsMillis.isEmpty(), 15_000);
 
         assertThat(gapsMillis.getFirst()).isLessThan(4000);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void turnsAtTheUplinkContinueWithoutTheLeaderOrAnotherMachine(int deadIndex) {
+        city.linkMbps = 100;
+        List<TestExecution> tasks = startTasks(30, MIB, 3, 1000);
+        tasks.forEach(this::startMove);
+        city.advanceMillis(1000);
+
+        sources.get(deadIndex).cutPower();
+
+        city.runUntil(() -> tasks.stream().allMatch(task -> task.isStopped() || !task.node.isAlive()), 3000);
     }
 
     @Test

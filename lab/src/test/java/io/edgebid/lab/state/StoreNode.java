@@ -61,6 +61,7 @@ final class StoreNode {
                 disk,
                 started::sendFrame);
         store.start(statuses::put);
+        store.setLeader(new NodeId(id.site(), 0));
     }
 
     boolean isAlive() {

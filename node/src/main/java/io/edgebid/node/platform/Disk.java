@@ -40,6 +40,11 @@ public interface Disk {
         /** Makes the content and size durable. */
         void sync() throws IOException;
 
+        /** Makes at least this part of the file durable. The file must not shrink below its end until the call returns. */
+        default void syncRange(long offset, long length) throws IOException {
+            sync();
+        }
+
         @Override
         void close() throws IOException;
     }

@@ -463,6 +463,9 @@ public final class Node implements NodeService, PausableNode, FrameReceiver {
     private void handleLeaderChange() {
         worker.handleLeaderChange(loop.nanoTime());
         forwarder.handleLeaderChange(loop.nanoTime());
+        if (stateService != null) {
+            stateService.setLeader(Objects.requireNonNull(leaders.getLeader()));
+        }
     }
 
     private boolean isStopped() {

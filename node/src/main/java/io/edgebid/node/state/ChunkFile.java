@@ -17,12 +17,9 @@ final class ChunkFile {
     static final String NAME = "states";
     static final int NO_SLOT = -1;
 
-    /** A sync of the log on the same disk may wait for all unsynced bytes. */
-    private static final int MAX_UNSYNCED_SLOT_COUNT = 2048;
-
     private final Disk disk;
     private final Disk.File file;
-    private final EventLoop loop;
+    private final Writeback writeback;
     private final ChunkFormat format;
     private final int maxSlotCount;
     private final BitSet usedSlots = new BitSet();
@@ -33,13 +30,11 @@ final class ChunkFile {
     private int searchSlot;
 
     private int fileSlotCount;
-    private int unsyncedCount;
-    private boolean syncing;
 
     ChunkFile(Disk disk, EventLoop loop, ChunkFormat format, long limitBytes) throws IOException {
         this.disk = disk;
         this.file = disk.openFile(NAME);
-        this.loop = loop;
+        this.writeback = new Writeback(disk, file, loop, format);
         this.format = format;
         this.maxSlotCount = Math.toIntExact(limitBytes / ChunkFormat.NOMINAL_CHUNK_BYTES);
     }
@@ -90,8 +85,7 @@ final class ChunkFile {
                     StateResult.Reason.STORE_FULL,
                     "cannot write the file '%s' in %s: %s".formatted(NAME, disk, e.getMessage()));
         }
-        unsyncedCount += slots.length;
-        syncIfDue();
+        writeback.addSlots(slots);
         return slots;
     }
 
@@ -153,13 +147,14 @@ final class ChunkFile {
         if (slot != NO_SLOT && --referenceCounts[slot] == 0) {
             usedSlots.clear(slot);
             corruptSlots.clear(slot);
+            writeback.removeSlot(slot);
             usedCount--;
         }
     }
 
     /** Returns the free end of the file to the file system, if that is most of it. A state in use soon needs a smaller one again. */
     void shrinkIfMostlyFree() {
-        if (usedSlots.length() <= fileSlotCount / 4 && usedSlots.length() < fileSlotCount) {
+        if (usedSlots.length() <= fileSlotCount / 4 && usedSlots.length() < fileSlotCount && !writeback.isSyncing()) {
             truncateFreeEnd();
         }
     }
@@ -174,35 +169,9 @@ final class ChunkFile {
         }
     }
 
-    /** Blocks, on any thread. A failure is fatal, since the kernel may have dropped what it could not write. */
-    void sync() {
-        try {
-            file.sync();
-        } catch (IOException e) {
-            throw new UncheckedIOException("cannot sync the file '" + NAME + "' in " + disk, e);
-        }
-    }
-
-    /** The caller is about to sync. */
-    void resetUnsyncedCount() {
-        unsyncedCount = 0;
-    }
-
-    private void syncIfDue() {
-        if (syncing || unsyncedCount < MAX_UNSYNCED_SLOT_COUNT) {
-            return;
-        }
-        syncing = true;
-        unsyncedCount = 0;
-        loop.executeInBackground(
-                () -> {
-                    sync();
-                    return this;
-                },
-                _ -> {
-                    syncing = false;
-                    syncIfDue();
-                });
+    /** See {@link Writeback#syncSlots}. */
+    void syncSlots(Runnable onDurable) {
+        writeback.syncSlots(onDurable);
     }
 
     private static ByteBuffer wrapRun(ChunkBatch batch, int position, int length) {

@@ -46,7 +46,7 @@ final class Cutover {
             roundDue = !changes.isMeasured() || (!fitsWindow && remainingBytes <= lastRoundBytes / 2);
         } else if (changes.isMostlyRewritten()) {
             // The copy would be obsolete, and only serves to find the link's rate.
-            roundDue = remainingBytes > window.getWindowBytes(nowNanos) && window.isInSlowStart();
+            roundDue = remainingBytes > window.getWindowBytes(nowNanos) && !window.hasMetQueue(nowNanos);
         } else {
             roundDue = unsentBytes > 0 || !fitsWindow;
         }
@@ -59,6 +59,11 @@ final class Cutover {
     /** Returns what the final state is expected to add, as of the latest {@link #chooseStep}. */
     long getRemainingBytes() {
         return remainingBytes;
+    }
+
+    /** Returns whether the round under way has found the link's rate, and is of no other use. */
+    boolean isRoundObsolete(ChangeMeter changes, CongestionWindow<?> window, long nowNanos) {
+        return stopNanos == Timing.NEVER && changes.isMostlyRewritten() && window.hasMetQueue(nowNanos);
     }
 
     void recordRound(long bytes) {

@@ -16,7 +16,7 @@ import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** The newest state of each task on this node's disk. One commit makes all recent changes durable, with two syncs. */
+/** The newest state of each task on this node's disk. One commit makes all recent changes durable: first their chunks, and then the index. */
 final class LocalStates {
     /** Between commits. No move waits for one, since a state is in two machines' memory before a ledger names it. */
     private static final long COMMIT_INTERVAL = Timing.fromMillis(1000);
@@ -141,11 +141,9 @@ final class LocalStates {
             changes.add(new StateIndex.Change(key, durableManifests.get(key), next == null ? null : next.retain()));
         }
         changedKeys.clear();
-        chunks.resetUnsyncedCount();
         Map<StateKey, Manifest> snapshot = index.isRewriteDue() ? new LinkedHashMap<>(newestManifests) : null;
-        loop.executeInBackground(
+        chunks.syncSlots(() -> loop.executeInBackground(
                 () -> {
-                    chunks.sync();
                     if (snapshot != null) {
                         index.rewrite(snapshot);
                     } else {
@@ -153,7 +151,7 @@ final class LocalStates {
                     }
                     return changes;
                 },
-                this::finishCommit);
+                this::finishCommit));
     }
 
     /** Only now may the slots of the replaced states be reused. */

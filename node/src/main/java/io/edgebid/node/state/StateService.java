@@ -9,6 +9,7 @@ import io.edgebid.core.proto.StateOffer;
 import io.edgebid.core.proto.StatePosition;
 import io.edgebid.core.proto.StateReference;
 import io.edgebid.core.proto.StateTransfer;
+import io.edgebid.core.proto.StateTurn;
 import io.edgebid.core.proto.StoredState;
 import io.edgebid.core.state.FetchRequest;
 import io.edgebid.core.state.SaveRequest;
@@ -67,6 +68,7 @@ public final class StateService implements StateStore {
     private final FrameSender network;
     private final ChunkBatch batch;
     private final WaitMeter waits;
+    private final UplinkTurns turns;
     private final UploadScheduler inSiteScheduler;
     private final UploadScheduler crossSiteScheduler;
     private final Map<StateKey, TaskStates> tasks = new LinkedHashMap<>();
@@ -93,8 +95,9 @@ public final class StateService implements StateStore {
         this.network = network;
         this.batch = new ChunkBatch(settings.format());
         this.waits = new WaitMeter(loop);
-        this.inSiteScheduler = new UploadScheduler(loop, network, batch, UploadScheduler.LOCAL_FRAME_BYTES);
-        this.crossSiteScheduler = new UploadScheduler(loop, network, batch, UploadScheduler.UPLINK_FRAME_BYTES);
+        this.inSiteScheduler = new UploadScheduler(loop, network, batch, UploadScheduler.LOCAL_FRAME_BYTES, null);
+        this.turns = new UplinkTurns(loop, this::sendTurn, this::handleTurnGranted);
+        this.crossSiteScheduler = new UploadScheduler(loop, network, batch, UploadScheduler.UPLINK_FRAME_BYTES, turns);
     }
 
     @Override
@@ -213,6 +216,11 @@ public final class StateService implements StateStore {
         loop.execute(() -> crossSiteScheduler.setRateLimit(rateMbps));
     }
 
+    /** Names the node of this site at which the stores take {@linkplain UplinkTurns turns}. */
+    public void setLeader(NodeId leader) {
+        loop.execute(() -> turns.setLeader(leader));
+    }
+
     /** Returns the size of the chunks in use. Called on the store's loop. */
     public long getUsedBytes() {
         return context == null ? 0 : context.chunks().getUsedBytes();
@@ -253,8 +261,26 @@ public final class StateService implements StateStore {
                     task.handleOffer(sender, transfer.getOffer(), transfer.getSentNanos());
                 }
             }
+            case TURN -> {
+                if (sender.site().equals(settings.self().site())) {
+                    turns.handleMessage(sender, transfer.getTurn());
+                }
+            }
             case BODY_NOT_SET -> {}
         }
+    }
+
+    private void sendTurn(NodeId receiver, StateTurn turn) {
+        if (receiver.equals(settings.self())) {
+            loop.execute(() -> turns.handleMessage(receiver, turn));
+        } else {
+            Objects.requireNonNull(context)
+                    .sendTransfer(receiver, StateTransfer.newBuilder().setTurn(turn));
+        }
+    }
+
+    private void handleTurnGranted() {
+        crossSiteScheduler.requestRun();
     }
 
     private StoreContext openFiles() {

@@ -218,6 +218,11 @@ final class Target {
     /** Puts this target in the scheduler's queue for what it needs next. */
     void review() {
         Manifest newest = task.findNewest();
+        if (cutover != null
+                && !isFinal(newest)
+                && cutover.isRoundObsolete(task.getChanges(), scheduler.getWindow(), loop.nanoTime())) {
+            endUpload();
+        }
         if (!accepting) {
             scheduler.remove(this);
         } else if (upload != null) {

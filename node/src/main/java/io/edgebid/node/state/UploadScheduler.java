@@ -68,6 +68,7 @@ final class UploadScheduler {
     private final ChunkBatch batch;
     private final CongestionWindow<NodeId> window;
     private final int minFrameBytes;
+    private final @Nullable UplinkTurns turns;
     private final Map<Target, Entry> entries = new HashMap<>();
     private final Map<Priority, NavigableSet<Entry>> queues = new EnumMap<>(Priority.class);
     private final Map<Target, Reservation> reservations = new LinkedHashMap<>();
@@ -86,8 +87,13 @@ final class UploadScheduler {
     private long periodicCreditBytes;
 
     private boolean runRequested;
+    /** A task has stopped in this node's turn at the uplink, and its final state has not left yet. */
+    private boolean turnUsed;
 
-    UploadScheduler(EventLoop loop, FrameSender network, ChunkBatch batch, int minFrameBytes) {
+    /** {@code turns} is null for the links within the site. */
+    UploadScheduler(
+            EventLoop loop, FrameSender network, ChunkBatch batch, int minFrameBytes, @Nullable UplinkTurns turns) {
+        this.turns = turns;
         this.minFrameBytes = minFrameBytes;
         this.window = new CongestionWindow<>(minFrameBytes);
         this.loop = loop;
@@ -205,8 +211,8 @@ final class UploadScheduler {
         requestRun();
     }
 
-    private void requestRun() {
-        if (!runRequested && !entries.isEmpty()) {
+    void requestRun() {
+        if (!runRequested && (!entries.isEmpty() || (turns != null && turns.isRequested()))) {
             runRequested = true;
             loop.execute(() -> {
                 while (serveNextEntry()) {
@@ -225,6 +231,8 @@ final class UploadScheduler {
             reservedBytes += reservation.bytes();
         }
         Entry last = findReachable(Priority.FINAL);
+        Entry turn = findReachable(Priority.TURN);
+        boolean turnGranted = updateTurn(turn, /* stopping= */ last != null || !reservations.isEmpty(), nowNanos);
         if (last != null) {
             return sendFrame(last, 0, nowNanos);
         }
@@ -234,17 +242,33 @@ final class UploadScheduler {
         } else if (periodicCreditBytes > 0) {
             return sendFrame(periodic, reservedBytes, nowNanos);
         }
-        Entry turn = findReachable(Priority.TURN);
         if (turn != null
+                && turnGranted
                 && (reservations.isEmpty() || reservedBytes + turn.bytes() <= window.getWindowBytes(nowNanos))) {
             remove(turn.target());
             reservations.put(turn.target(), new Reservation(turn.bytes(), nowNanos));
+            turnUsed = turns != null && turns.isRequested();
             turn.target().startTurn();
             return true;
         }
         Entry move = findReachable(Priority.MOVE);
         Entry next = move != null ? move : periodic;
         return next != null && sendFrame(next, reservedBytes, nowNanos);
+    }
+
+    /** Returns whether the site's other machines let {@code next} stop. One that is sent in two round trips does not ask. */
+    private boolean updateTurn(@Nullable Entry next, boolean stopping, long nowNanos) {
+        if (turns == null) {
+            return true;
+        }
+        boolean required =
+                next != null && next.bytes() > 2 * window.getWindowBytes(nowNanos) && window.hasMetQueue(nowNanos);
+        if (turnUsed ? !stopping : !required) {
+            turnUsed = false;
+            turns.endTurn();
+        }
+        boolean granted = (required || turnUsed) && turns.requestTurn();
+        return granted || !required;
     }
 
     /** Returns the first entry whose peer is not what holds the link up. */

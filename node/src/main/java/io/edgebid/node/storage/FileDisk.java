@@ -8,6 +8,8 @@ import static java.nio.file.StandardOpenOption.WRITE;
 import io.edgebid.node.platform.Disk;
 import java.io.EOFException;
 import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.lang.foreign.Arena;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -128,6 +130,17 @@ public final class FileDisk implements Disk {
         @Override
         public void sync() throws IOException {
             channel.force(false);
+        }
+
+        /** {@code msync} is the JDK's only way to sync a range. No page is touched. */
+        @Override
+        public void syncRange(long offset, long length) throws IOException {
+            try (Arena arena = Arena.ofConfined()) {
+                channel.map(FileChannel.MapMode.READ_WRITE, offset, length, arena)
+                        .force();
+            } catch (UncheckedIOException e) {
+                throw e.getCause();
+            }
         }
 
         @Override
