@@ -54,20 +54,22 @@ public final class LinkEmulator implements LinkInterceptor {
         long nowNanos = System.nanoTime();
         long clockOffsetNanos = loop.nanoTime() - nowNanos;
         // Counting from the send time keeps the real transit and wake-up out of the emulated delay.
-        long startNanos = sharedClock ? Math.min(sentNanos, nowNanos) : arrivalNanos - clockOffsetNanos;
+        // A wait in the sender's process precedes that delay, although the arrival time excludes it.
+        long queueingNanos = sharedClock ? 0 : Math.clamp(-sentNanos, 0, Math.max(0, loop.nanoTime() - arrivalNanos));
+        long startNanos = sharedClock ? Math.min(sentNanos, nowNanos) : arrivalNanos + queueingNanos - clockOffsetNanos;
         long dueNanos = startNanos + model.drawDelayNanos(self.site(), sender.site(), random);
         Deque<DelayedFrame> queue = delayedFramesBySender.computeIfAbsent(sender, _ -> new ArrayDeque<>());
         if (queue.isEmpty() && dueNanos <= nowNanos) {
-            receiver.receive(sender, frame, dueNanos + clockOffsetNanos);
+            receiver.receive(sender, frame, dueNanos + clockOffsetNanos - queueingNanos);
         } else if (queue.size() < MAX_DELAYED_FRAME_COUNT) {
             if (!queue.isEmpty()) {
                 dueNanos = Math.max(dueNanos, queue.getLast().dueNanos());
             }
-            queue.add(new DelayedFrame(frame, dueNanos));
+            queue.add(new DelayedFrame(frame, dueNanos, dueNanos + clockOffsetNanos - queueingNanos));
             // Timers with nearly equal deadlines may fire in either order, so each takes the oldest frame.
             loop.schedule(dueNanos - nowNanos, () -> {
                 DelayedFrame oldest = queue.remove();
-                receiver.receive(sender, oldest.frame(), oldest.dueNanos() + clockOffsetNanos);
+                receiver.receive(sender, oldest.frame(), oldest.arrivalNanos());
             });
         }
     }
@@ -82,5 +84,5 @@ public final class LinkEmulator implements LinkInterceptor {
         return links;
     }
 
-    private record DelayedFrame(Frame frame, long dueNanos) {}
+    private record DelayedFrame(Frame frame, long dueNanos, long arrivalNanos) {}
 }

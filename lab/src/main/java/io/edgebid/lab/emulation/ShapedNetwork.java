@@ -14,7 +14,7 @@ final class ShapedNetwork implements Network {
     /** A timer is no more precise than this, and would keep the frames of one batch from sharing a write. */
     private static final long MIN_DELAY_NANOS = 100_000;
 
-    private record HeldFrame(NodeId destination, Frame frame, long dueNanos) {}
+    private record HeldFrame(NodeId destination, Frame frame, long delayNanos, long dueNanos) {}
 
     private final Network network;
     private final String site;
@@ -34,12 +34,17 @@ final class ShapedNetwork implements Network {
 
     @Override
     public void send(NodeId destination, Frame frame) {
+        sendDelayed(destination, frame, 0);
+    }
+
+    @Override
+    public void sendDelayed(NodeId destination, Frame frame, long delayNanos) {
         if (destination.site().equals(site)) {
-            network.send(destination, frame);
+            network.sendDelayed(destination, frame, delayNanos);
             return;
         }
-        uplink.enqueueFrame(frame, clock.getAsLong()).ifPresent(delayNanos -> {
-            heldFrames.add(new HeldFrame(destination, frame, loop.nanoTime() + delayNanos));
+        uplink.enqueueFrame(frame, clock.getAsLong()).ifPresent(backlogNanos -> {
+            heldFrames.add(new HeldFrame(destination, frame, delayNanos, loop.nanoTime() + backlogNanos));
             if (heldFrames.size() == 1) {
                 releaseDueFrames();
             }
@@ -60,7 +65,7 @@ final class ShapedNetwork implements Network {
                 return;
             }
             HeldFrame held = heldFrames.remove();
-            network.send(held.destination(), held.frame());
+            network.sendDelayed(held.destination(), held.frame(), held.delayNanos());
         }
     }
 }

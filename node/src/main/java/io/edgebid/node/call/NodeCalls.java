@@ -97,6 +97,15 @@ public final class NodeCalls implements FrameReceiver {
     }
 
     @Override
+    public void receiveValid(NodeId peer, Frame frame, long arrivalNanos) {
+        if (frame.hasNodeCall()) {
+            receive(peer, frame, arrivalNanos);
+        } else {
+            protocol.receiveValid(peer, frame, arrivalNanos);
+        }
+    }
+
+    @Override
     public void handleDisconnection(NodeId peer) {
         protocol.handleDisconnection(peer);
     }

@@ -14,6 +14,11 @@ public interface FrameReceiver {
      */
     void receive(NodeId sender, Frame frame, long arrivalNanos);
 
+    /** As {@link #receive}, for a frame that is known to satisfy the rules of validation as it is. */
+    default void receiveValid(NodeId sender, Frame frame, long arrivalNanos) {
+        receive(sender, frame, arrivalNanos);
+    }
+
     /** Follows the last frame from {@code peer} once no connection to it is left, as when its process has ended. */
     default void handleDisconnection(NodeId peer) {}
 

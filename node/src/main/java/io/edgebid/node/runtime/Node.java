@@ -187,6 +187,21 @@ public final class Node implements NodeService, PausableNode, FrameReceiver {
 
     @Override
     public void receive(NodeId sender, Frame frame, long arrivalNanos) {
+        routeFrame(sender, frame, arrivalNanos, /* validated= */ false);
+    }
+
+    @Override
+    public void receiveValid(NodeId sender, Frame frame, long arrivalNanos) {
+        routeFrame(sender, frame, arrivalNanos, /* validated= */ true);
+    }
+
+    /** Returns whether {@code frame} may be passed to {@link #receiveValid}. Callable from any thread. */
+    public boolean isValid(Frame frame) {
+        // The log validates its own messages.
+        return !frame.hasReplication() && filter.isValidFrame(frame);
+    }
+
+    private void routeFrame(NodeId sender, Frame frame, long arrivalNanos, boolean validated) {
         // Other sites send only envelopes and blobs, and this one never sends envelopes.
         if (sender.site().equals(settings.id().site()) == frame.hasEnvelope() && !frame.hasBlobTransfer()) {
             return;
@@ -203,7 +218,7 @@ public final class Node implements NodeService, PausableNode, FrameReceiver {
                         && (leadership != null
                                 || isFromLeader(frame)
                                 || frame.getCommittee().hasCommittee()))) {
-            Frame valid = filter.filterFrame(sender, frame);
+            Frame valid = validated ? frame : filter.filterFrame(sender, frame);
             if (valid != null) {
                 dispatchFrame(sender, valid, arrivalNanos);
             }

@@ -28,7 +28,8 @@ final class LoopMailbox {
         }
     }
 
-    private void flushTasks() {
+    /** Called on the source loop. Passes the tasks on before the end of its pass. */
+    void flushTasks() {
         if (tasks.isEmpty()) {
             return;
         }

@@ -72,9 +72,14 @@ public final class NodeServer {
 
     private static final long MAX_STATE_STORE_BYTES = 16L << 30;
 
+    /** With fewer, a thread for the network would add a wake-up to each frame, and run in turns with the others. */
+    private static final int MIN_NETWORK_LOOP_PROCESSOR_COUNT = 3;
+
     private final ResolvedConfig config;
     private final NodeId id;
     private final NettyEventLoop loop;
+    private final NettyEventLoop networkLoop;
+    private final @Nullable NetworkBridge networkBridge;
     private final NettyEventLoop apiLoop;
     private final NettyEventLoop stateLoop;
 
@@ -102,6 +107,9 @@ public final class NodeServer {
         String unitDigest = UnitFile.readRunningDigest(config.file(), System.getenv());
         loaded = LoadedConfig.load(config, unitDigest);
         loop = new NettyEventLoop(fatalErrorHandler);
+        boolean bridged = Runtime.getRuntime().availableProcessors() >= MIN_NETWORK_LOOP_PROCESSOR_COUNT;
+        networkLoop = bridged ? loop.createSibling("network-loop") : loop;
+        networkBridge = bridged ? new NetworkBridge(loop, networkLoop) : null;
         apiLoop = new NettyEventLoop("api-loop", fatalErrorHandler);
         stateLoop = new NettyEventLoop("state-loop", fatalErrorHandler);
         systemd = new SystemdNotifier(loop, System.getenv());
@@ -110,10 +118,10 @@ public final class NodeServer {
         transport = new Transport(
                 id,
                 config.peers(),
-                loop,
+                networkLoop,
                 loaded.tls(),
-                plugin.createInterceptor(loop, /* forStates= */ false),
-                new RateLimitedLog(loop, LOG::warn));
+                plugin.createInterceptor(networkLoop, /* forStates= */ false),
+                new RateLimitedLog(networkLoop, LOG::warn));
         transport.acceptAppendedNodes(config.settings().directory());
         Channel peerListener = transport.bindListener(config.peerListenAddress(), (_, _, _) -> {});
         apiListener = apiLoop.bindListener(config.apiListenAddress(), this::acceptApiConnection);
@@ -127,9 +135,10 @@ public final class NodeServer {
         location.recordLocation();
         // The default seed comes from the clock, which two lifetimes of a machine without a hardware clock can share.
         SplittableRandom random = new SplittableRandom(new SecureRandom().nextLong());
+        Network network = plugin.wrapNetwork(transport, networkLoop);
         Platform platform = new Platform(
                 loop,
-                plugin.wrapNetwork(transport, loop),
+                networkBridge == null ? network : networkBridge.wrapNetwork(network),
                 plugin.wrapDisk(dataDirectory.openDisk()),
                 InstantSource.system(),
                 random,
@@ -208,7 +217,7 @@ public final class NodeServer {
             new HeapTrimmer(loop, new SplittableRandom(), runtime::totalMemory, runtime.maxMemory(), System::gc, node)
                     .start();
         }
-        Channel peerListener = transport.bindListener(config.peerListenAddress(), calls);
+        Channel peerListener = transport.bindListener(config.peerListenAddress(), networkBridge == null ? calls : networkBridge.wrapReceiver(calls, node::isValid));
         apiListener = apiLoop.bindListener(config.apiListenAddress(), this::acceptApiConnection);
         reloader.start();
         if (processes != null) {
@@ -226,7 +235,10 @@ public final class NodeServer {
         });
         loop.execute(() -> {
             labelLogLines();
-            transport.keepConnected(List.of());
+            executeOnNetwork(() -> {
+                labelLogLines();
+                transport.keepConnected(List.of());
+            });
             node.start();
             BackupRequests backups = new BackupRequests(
                     dataDirectory.getLogDirectory(),
@@ -247,15 +259,18 @@ public final class NodeServer {
     /** Stops the node as {@link Node#stop} does, then closes its sockets. */
     public void stop() throws InterruptedException, IOException {
         ShutdownTimeouts timeouts = ShutdownTimeouts.of(config.declared());
-        CountDownLatch stopped = new CountDownLatch(1);
+        CountDownLatch stopped = new CountDownLatch(2);
         loop.execute(() -> {
             systemd.reportStopping();
             // Clients then send new requests to other nodes.
             var _ = apiListener.close();
-            // The extra task runs after the node's last frames have been flushed.
+            // The extra tasks run after the node's last frames have been flushed.
             node.stop(
                     timeouts.evacuation().toNanos(),
-                    () -> loop.execute(() -> bridge.executeAfterReplies(stopped::countDown)));
+                    () -> loop.execute(() -> {
+                        bridge.executeAfterReplies(stopped::countDown);
+                        executeOnNetwork(() -> networkLoop.execute(stopped::countDown));
+                    }));
         });
 
         if (stopped.await(timeouts.total().toMillis(), TimeUnit.MILLISECONDS)) {
@@ -268,6 +283,7 @@ public final class NodeServer {
     /** Closing waits for each write in progress. The exit of the process releases the data directory without that. */
     private void closeResources() throws InterruptedException, IOException {
         FutureTask<Boolean> closing = new FutureTask<>(() -> {
+            networkLoop.close();
             loop.close();
             apiLoop.close();
             stateLoop.close();
@@ -309,6 +325,15 @@ public final class NodeServer {
         return Math.min(MAX_STATE_STORE_BYTES, (Files.getFileStore(directory).getUsableSpace() + usedBytes) / 2);
     }
 
+    /** Called on the node's loop. Runs {@code task} on the transport's, in order with the node's frames. */
+    private void executeOnNetwork(Runnable task) {
+        if (networkBridge == null) {
+            task.run();
+        } else {
+            networkBridge.executeAfterFrames(task);
+        }
+    }
+
     private void labelLogLines() {
         MDC.put("site", id.site());
         MDC.put("node", Integer.toString(id.index()));
@@ -320,8 +345,10 @@ public final class NodeServer {
 
     private void applyConfig(LoadedConfig reloaded) {
         loaded = reloaded;
-        transport.acceptAppendedNodes(reloaded.config().settings().directory());
-        transport.reconfigure(reloaded.config().peers(), reloaded.tls());
+        executeOnNetwork(() -> {
+            transport.acceptAppendedNodes(reloaded.config().settings().directory());
+            transport.reconfigure(reloaded.config().peers(), reloaded.tls());
+        });
         bridge.executeAfterReplies(() -> apiServer.replaceTokens(reloaded.tokens()));
         node.replaceDirectory(reloaded.config().settings().directory());
         LOG.info(

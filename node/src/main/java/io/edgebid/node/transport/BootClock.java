@@ -22,8 +22,8 @@ final class BootClock {
     private final LongSupplier wallMillis;
     private final LongSupplier uptimeNanos;
     private final long startUptimeNanos;
-    private long offsetNanos;
-    private long wallOffsetNanos;
+    private volatile long offsetNanos;
+    private volatile long wallOffsetNanos;
 
     BootClock(LongSupplier monotonicNanos, LongSupplier wallMillis, LongSupplier uptimeNanos) {
         this.monotonicNanos = monotonicNanos;
@@ -43,14 +43,21 @@ final class BootClock {
     }
 
     /** Returns the time since this clock was created. */
-    synchronized long readNanos() {
+    long readNanos() {
+        long nowNanos = monotonicNanos.getAsLong();
+        long driftNanos = MILLISECONDS.toNanos(wallMillis.getAsLong()) - nowNanos - wallOffsetNanos;
+        return Math.abs(driftNanos) > UPTIME_RESOLUTION ? readAfterJump() : nowNanos + offsetNanos;
+    }
+
+    private synchronized long readAfterJump() {
         long nowNanos = monotonicNanos.getAsLong();
         long newWallOffsetNanos = MILLISECONDS.toNanos(wallMillis.getAsLong()) - nowNanos;
         if (Math.abs(newWallOffsetNanos - wallOffsetNanos) > UPTIME_RESOLUTION) {
-            wallOffsetNanos = newWallOffsetNanos;
             long elapsedNanos = uptimeNanos.getAsLong() - startUptimeNanos;
             nowNanos = monotonicNanos.getAsLong();
             offsetNanos = Math.max(offsetNanos, elapsedNanos - nowNanos);
+            // Last, so that no other thread takes the old offset for current.
+            wallOffsetNanos = newWallOffsetNanos;
         }
         return nowNanos + offsetNanos;
     }

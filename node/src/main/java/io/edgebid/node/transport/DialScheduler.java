@@ -82,7 +82,7 @@ final class DialScheduler {
     /** Least recently dialed first. */
     private final Set<PeerLink> waitingPeers = new LinkedHashSet<>();
 
-    private Set<PeerLink> keptPeers = Set.of();
+    private volatile Set<PeerLink> keptPeers = Set.of();
     private long backgroundResumeNanos;
     private long nextScanNanos = Long.MAX_VALUE;
 

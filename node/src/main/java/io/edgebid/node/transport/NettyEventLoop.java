@@ -34,7 +34,7 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 
 /**
- * One thread and its sockets: a node's logic with its peers, or its API. It uses epoll where available, with nanosecond
+ * One thread and its sockets: a node's logic, its peers, its state store or its API. It uses epoll where available, with nanosecond
  * timers, and NIO otherwise, which rounds timers up to milliseconds.
  */
 public final class NettyEventLoop implements EventLoop, AutoCloseable {
@@ -67,7 +67,7 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
 
     private final List<Channel> listeners = new CopyOnWriteArrayList<>();
     private final boolean usesEpoll = Epoll.isAvailable();
-    private final BootClock clock = BootClock.createSystemClock();
+    private final BootClock clock;
     private final Consumer<Throwable> fatalErrorHandler;
     private final io.netty.channel.EventLoop executor;
 
@@ -77,12 +77,22 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
     }
 
     public NettyEventLoop(String threadName, Consumer<Throwable> fatalErrorHandler) {
+        this(threadName, BootClock.createSystemClock(), fatalErrorHandler);
+    }
+
+    private NettyEventLoop(String threadName, BootClock clock, Consumer<Throwable> fatalErrorHandler) {
+        this.clock = clock;
         this.executor = new MultiThreadIoEventLoopGroup(
                         1,
                         new DefaultThreadFactory(threadName),
                         usesEpoll ? EpollIoHandler.newFactory() : NioIoHandler.newFactory())
                 .next();
         this.fatalErrorHandler = fatalErrorHandler;
+    }
+
+    /** Returns another loop with the same clock. */
+    public NettyEventLoop createSibling(String threadName) {
+        return new NettyEventLoop(threadName, clock, fatalErrorHandler);
     }
 
     @Override

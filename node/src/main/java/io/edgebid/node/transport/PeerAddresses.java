@@ -10,7 +10,7 @@ import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
-/** Where each peer listens. It lives on the node's event loop, and also serves the transport of the state store. */
+/** Where each peer listens. It lives on the loop of the node's transport, and also serves the transport of the state store. */
 final class PeerAddresses {
     /** {@code fallbackPort} is the peer's previous port, until it has answered on its new one. */
     record DialAddress(InetSocketAddress address, @Nullable Integer fallbackPort) {}

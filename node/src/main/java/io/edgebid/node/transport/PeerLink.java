@@ -36,8 +36,8 @@ final class PeerLink {
     /** If both nodes have dialed, both keep the connection that the lower one dialed. */
     private final boolean prefersDialed;
 
-    private @Nullable Connection preferredConnection;
-    private @Nullable Connection otherConnection;
+    private volatile @Nullable Connection preferredConnection;
+    private volatile @Nullable Connection otherConnection;
     private List<byte[]> queue = new ArrayList<>();
     private int queuedBytes;
     private long queueStartNanos;

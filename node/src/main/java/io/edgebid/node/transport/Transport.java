@@ -194,6 +194,11 @@ public final class Transport implements Network {
 
     @Override
     public void send(NodeId destination, Frame frame) {
+        sendDelayed(destination, frame, 0);
+    }
+
+    @Override
+    public void sendDelayed(NodeId destination, Frame frame, long delayNanos) {
         PeerLink peer = findPeer(destination, frame.hasBlobTransfer());
         if (peer != null && peer.isForBlobs() && !peer.isConnected() && isAppended(destination)) {
             // This is a request. The node opens a connection for the chunks with which it replies.
@@ -206,7 +211,7 @@ public final class Transport implements Network {
             logWarning("dropped a " + frame.getBodyCase() + " frame to " + destination + ": it must be at most "
                     + FrameLimits.MAX_FRAME_BYTES + " bytes, got " + frame.getSerializedSize());
         } else if (interceptor.canSend(destination)) {
-            queueFrame(peer, frame, hasSharedClock() ? System.nanoTime() : -loop.nanoTime());
+            queueFrame(peer, frame, hasSharedClock() ? System.nanoTime() : delayNanos - loop.nanoTime());
         }
     }
 
@@ -274,6 +279,7 @@ public final class Transport implements Network {
         blobPeers.keySet().removeIf(id -> !isAccepted(id));
     }
 
+    /** Callable from any thread. */
     public ConnectionStatus getConnectionStatus() {
         Collection<PeerLink> keptPeers = dialScheduler.getKeptPeers();
         return new ConnectionStatus(keptPeers.size(), (int)

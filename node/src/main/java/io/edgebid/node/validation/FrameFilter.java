@@ -64,6 +64,13 @@ public final class FrameFilter {
         return valid;
     }
 
+    /** Returns whether {@link #filterFrame} would pass {@code frame} unchanged. Callable from any thread. */
+    @SuppressWarnings("ReferenceEquality") // The validator returns its argument if it changes nothing.
+    public boolean isValidFrame(Frame frame) {
+        return !isFromUnsupportedRelease(frame)
+                && FrameValidator.validateFrame(frame, self.site()).frame() == frame;
+    }
+
     /** Returns whether {@link #filterFrame} would pass a state transfer. Callable from any thread. */
     public boolean isValidTransfer(Frame frame) {
         Frame.Builder header = frame.toBuilder();
