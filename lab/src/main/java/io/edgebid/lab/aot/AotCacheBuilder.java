@@ -1,5 +1,7 @@
 package io.edgebid.lab.aot;
 
+import java.util.regex.Pattern;
+import io.edgebid.node.server.TrainedClasses;
 import io.edgebid.install.FileTrees;
 import io.edgebid.lab.cluster.JvmProfile;
 import io.edgebid.lab.cluster.NodeJvm;
@@ -17,6 +19,9 @@ public final class AotCacheBuilder {
     /** C2 must have compiled a method in the training run to compile it at a node's start. */
     private static final int PROFILING_ROUND_COUNT = 3;
 
+    /** The name of a hidden class, such as a lambda's, has a plus sign. */
+    private static final Pattern INITIALIZATION = Pattern.compile("Initializing '([^'+]+)'");
+
     private AotCacheBuilder() {}
 
     /** Builds the cache of {@code edgebid node}, which runs {@code nodeJar}, and deletes the other files beside it. */
@@ -28,7 +33,7 @@ public final class AotCacheBuilder {
         NodeJvm jvm = NodeJvm.create(JvmProfile.PRODUCTION, /* cached= */ true, List.of(nodeJar))
                 .withOptions(userOptions);
         buildCache(jvm, JvmProfile.PRODUCTION, /* installed= */ true, cacheFile);
-        FileTrees.deleteSiblings(cacheFile);
+        FileTrees.deleteSiblings(cacheFile, TrainedClasses.getListFile(cacheFile));
     }
 
     /** On failure the training directory stays, since the error refers to its logs. */
@@ -36,10 +41,12 @@ public final class AotCacheBuilder {
             throws IOException, InterruptedException {
         Path directory = Files.createTempDirectory(cacheFile.getParent(), "training");
         String recordingOption = "-XX:AOTConfiguration=" + directory.resolve("recording.aotconf");
+        Path initializationLog = directory.resolve("initialization.log");
         // A run that reached the default threshold in every method of a burst would take ten times as long.
         NodeJvm recordingJvm = jvm.withOptions(List.of(
                 "-XX:AOTMode=record",
                 recordingOption,
+                "-Xlog:class+init=info:file=\"" + initializationLog + "\":none:filecount=0",
                 "-XX:CompileThresholdScaling=0.1",
                 // The whole warm-up, which also reaches HTTP/1.1 and the TLS of the API.
                 "-D" + JitWarmUp.ROUND_COUNT_PROPERTY + "=" + JitWarmUp.ROUND_COUNT,
@@ -59,8 +66,22 @@ public final class AotCacheBuilder {
         if (creation.waitFor() != 0) {
             throw new IOException("creating the AOT cache failed; see " + logFile);
         }
-        Files.setPosixFilePermissions(newCacheFile, PosixFilePermissions.fromString("r--r--r--"));
-        Files.move(newCacheFile, cacheFile, StandardCopyOption.ATOMIC_MOVE);
+        Path newListFile = Files.write(directory.resolve("classes"), listInitializedClasses(initializationLog));
+        publishFile(newListFile, TrainedClasses.getListFile(cacheFile));
+        publishFile(newCacheFile, cacheFile);
         FileTrees.deleteTree(directory);
+    }
+
+    private static List<String> listInitializedClasses(Path logFile) throws IOException {
+        return INITIALIZATION
+                .matcher(Files.readString(logFile))
+                .results()
+                .map(match -> match.group(1).replace('/', '.'))
+                .toList();
+    }
+
+    private static void publishFile(Path file, Path destination) throws IOException {
+        Files.setPosixFilePermissions(file, PosixFilePermissions.fromString("r--r--r--"));
+        Files.move(file, destination, StandardCopyOption.ATOMIC_MOVE);
     }
 }

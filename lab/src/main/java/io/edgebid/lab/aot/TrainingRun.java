@@ -63,11 +63,12 @@ record TrainingRun(NodeJvm jvm, boolean installed, int roundCount) {
             waitUntilReady(cluster, trained);
             SiteClient other = new SiteClient(transport, manifest.getSiteAccess(OTHER_SITE));
             TrainingWorkload workload = new TrainingWorkload();
-            workload.sendBursts(trained, BURST_TASK_COUNT);
+            workload.sendBursts(trained, BURST_TASK_COUNT, /* paced= */ false);
             for (int round = 0; round < roundCount; round++) {
                 electTrainedNode(cluster, nodes);
-                workload.sendBursts(trained, BURST_TASK_COUNT);
-                workload.sendBursts(other, GUEST_TASK_COUNT);
+                boolean paced = round % 2 == 1;
+                workload.sendBursts(trained, BURST_TASK_COUNT, paced);
+                workload.sendBursts(other, GUEST_TASK_COUNT, paced);
             }
             cluster.checkNodesAlive();
         }

@@ -198,6 +198,7 @@ public final class NodeServer {
         boolean servingEarly = dataDirectory.wasUsedBefore() || !Boolean.getBoolean(WARM_UP_FIRST_PROPERTY);
         if (Boolean.getBoolean("edgebid.initializeClasses")) {
             ProtocolClasses.initializeAll();
+            TrainedClasses.initializeAll();
         }
         var _ = ProtocolWarmUp.exerciseProtocol(settings.policy(), plugin, () -> {
             if (servingEarly) {
