@@ -1,8 +1,9 @@
 package io.edgebid.core.policy;
 
+import io.edgebid.core.ledger.Admission;
+import io.edgebid.core.model.Resources;
 import io.edgebid.core.host.ExecutionSupervisor;
 import io.edgebid.core.leader.LeaderContext;
-import io.edgebid.core.model.Resources;
 import io.edgebid.core.model.Timing;
 import io.edgebid.core.negotiation.CapacityPolicy;
 import io.edgebid.core.negotiation.ClaimTable;
@@ -49,6 +50,7 @@ public final class CapacityReclaimer {
     private final Evictions evictions;
     private final ExecutionSupervisor supervisor;
     private final PlanBackoff backoff;
+    private final UrgencyIndex index;
     private final List<Waiter> waiters = new ArrayList<>();
     private final ScanBudget scanBudget = new ScanBudget();
 
@@ -70,6 +72,7 @@ public final class CapacityReclaimer {
         this.finder = origin.getSiteFinder();
         this.evictions = evictions;
         this.supervisor = supervisor;
+        this.index = new UrgencyIndex(context);
         this.backoff = new PlanBackoff(context, origin);
     }
 
@@ -92,7 +95,7 @@ public final class CapacityReclaimer {
             if (waiter.search.isClosed()) {
                 continue;
             }
-            if (finder.placeLocally(waiter.search)) {
+            if (mayFit(waiter) && finder.placeLocally(waiter.search)) {
                 planner = null;
             } else {
                 // Not before the last afterEach, in which this site may refuse to move its own tasks.
@@ -133,6 +136,12 @@ public final class CapacityReclaimer {
             context.requestBatchAt(reviewNanos + Timing.TIMER_RESOLUTION);
         }
         return true;
+    }
+
+    /** Spares a waiting task the whole admission check, unless its refusal still needs that check's reason. */
+    private boolean mayFit(Waiter waiter) {
+        return waiter.startedPlans.isEmpty()
+                || context.getLedger().getCapacity().admit(Resources.of(waiter.spec), _ -> true) instanceof Admission.Admitted;
     }
 
     private void startMoves(Waiter waiter, Plan plan) {
@@ -179,11 +188,10 @@ public final class CapacityReclaimer {
         Plan plan = timeLeftNanos > 0 ? planner.findPlanWithoutMoves(demand) : null;
         if (plan != null
                 || waiter.startedPlans.size() == MAX_PLAN_COUNT
-                || timeLeftNanos < MIN_TIME_LEFT
-                || !scanBudget.tryScanReservations(context)) {
+                || timeLeftNanos < MIN_TIME_LEFT) {
             return plan;
         }
-        plan = planner.findPlan(demand);
+        plan = planner.findPlan(demand, index, scanBudget);
         return plan != null
                         && backoff.allowsPlan(waiter.spec.getId(), plan.moved().size())
                 ? plan

@@ -1,5 +1,6 @@
 package io.edgebid.core.policy;
 
+import java.util.function.Predicate;
 import static java.util.Objects.requireNonNull;
 
 import io.edgebid.core.host.ExecutionSupervisor;
@@ -7,7 +8,6 @@ import io.edgebid.core.leader.LeaderContext;
 import io.edgebid.core.ledger.CapacityProjection;
 import io.edgebid.core.model.Resources;
 import io.edgebid.core.model.ResourcesByMachine;
-import io.edgebid.core.model.WorkLimits;
 import io.edgebid.core.negotiation.CapacityPolicy;
 import io.edgebid.core.negotiation.ClaimTable;
 import io.edgebid.core.negotiation.Demand;
@@ -15,15 +15,12 @@ import io.edgebid.core.proto.MoveCause;
 import io.edgebid.core.proto.Reservation;
 import io.edgebid.core.proto.TaskSpec;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
-import java.util.TreeMap;
-import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -50,12 +47,6 @@ final class PreemptionPlanner {
                 .thenComparing(plan -> plan.moved().getLast().getSpec(), Demand.URGENCY_ORDER.reversed())
                 .thenComparingInt(plan -> -plan.destinations().size());
     }
-
-    /** More urgent than any task. */
-    private static final TaskSpec NO_TASK =
-            TaskSpec.newBuilder().setPriority(Integer.MAX_VALUE).build();
-
-    private record MachineRank(int machine, TaskSpec leastUrgent) {}
 
     private final LeaderContext context;
     private final CapacityPolicy capacity;
@@ -115,96 +106,54 @@ final class PreemptionPlanner {
     }
 
     /**
-     * Returns the cheapest plan, or null. Call it only if there is none without moves. A large site stops looking once
-     * it has examined a batch of tasks, and one of the lowest priority suffices (journal/origin-loop.md).
+     * Returns the cheapest plan for the least urgent tasks, or else, within {@code budget}, for any. Call it only if there
+     * is none without moves.
      */
     @Nullable
-    Plan findPlan(Demand waiting) {
-        Candidates candidates = new Candidates(waiting.spec());
+    Plan findPlan(Demand waiting, UrgencyIndex index, ScanBudget budget) {
+        TaskSpec spec = waiting.spec();
+        CapacityProjection unchanged = createProjection();
+        Predicate<Reservation> canMove = hosted -> canLeaveSite(hosted)
+                || streamDestinations(hosted, spec, unchanged).findAny().isPresent();
+        int sampleCount = 2 * MAX_MOVE_COUNT;
+        List<Reservation> sample = index.listMovable(spec, sampleCount, canMove);
+        Plan plan = findPlanAmong(waiting, sample);
+        return plan != null || sample.size() < sampleCount || !budget.tryScanReservations(context)
+                ? plan
+                : findPlanAmong(waiting, index.listMovable(spec, Integer.MAX_VALUE, canMove));
+    }
+
+    private @Nullable Plan findPlanAmong(Demand waiting, List<Reservation> candidates) {
+        if (candidates.isEmpty()) {
+            return null;
+        }
+        Map<Integer, List<Reservation>> byMachine =
+                candidates.stream().collect(Collectors.groupingBy(Reservation::getMachine));
         Resources siteRoom = computeSiteRoom(waiting);
-        List<MachineRank> ranks = rankMachines();
-        NavigableMap<Integer, Plan> plansByMachine = new TreeMap<>();
-        int singleMovePriority = Integer.MAX_VALUE;
-        for (MachineRank rank : ranks) {
-            if (candidates.examinedCount > WorkLimits.MAX_REQUESTS_PER_BATCH
-                    && singleMovePriority <= ranks.getFirst().leastUrgent().getPriority()) {
-                break;
-            }
-            Plan plan = planMoves(waiting, rank.machine(), candidates, siteRoom);
-            if (plan != null) {
-                plansByMachine.put(rank.machine(), plan);
-                if (plan.moved().size() == 1) {
-                    singleMovePriority = Math.min(
-                            singleMovePriority,
-                            plan.moved().getFirst().getSpec().getPriority());
-                }
-            }
-        }
-        return plansByMachine.values().stream().min(Plan.COST_ORDER).orElse(null);
-    }
-
-    /** Returns the machines, those with the least urgent tasks first. */
-    private List<MachineRank> rankMachines() {
-        List<MachineRank> ranks = new ArrayList<>();
-        for (int machine = 0; machine < context.getSite().machines().size(); machine++) {
-            TaskSpec leastUrgent = NO_TASK;
-            for (Reservation hosted : context.getLedger().getReservations().viewHostedOnMachine(machine)) {
-                if (Demand.URGENCY_ORDER.compare(hosted.getSpec(), leastUrgent) > 0) {
-                    leastUrgent = hosted.getSpec();
-                }
-            }
-            ranks.add(new MachineRank(machine, leastUrgent));
-        }
-        ranks.sort(Comparator.comparing(MachineRank::leastUrgent, Demand.URGENCY_ORDER.reversed()));
-        return ranks;
-    }
-
-    /** The tasks that may move for one waiting task. Each machine's are examined at their first use. */
-    private final class Candidates {
-        private final TaskSpec waiting;
-        private final CapacityProjection unchanged = createProjection();
-        private final Map<Integer, List<Reservation>> byMachine = new HashMap<>();
-        private int examinedCount;
-
-        Candidates(TaskSpec waiting) {
-            this.waiting = waiting;
-        }
-
-        List<Reservation> listOnMachine(int machine) {
-            return byMachine.computeIfAbsent(machine, _ -> {
-                Collection<Reservation> hosted =
-                        context.getLedger().getReservations().viewHostedOnMachine(machine);
-                examinedCount += hosted.size();
-                return hosted.stream().filter(this::mayMove).toList();
-            });
-        }
-
-        Stream<Reservation> streamAll() {
-            return IntStream.range(0, context.getSite().machines().size())
-                    .boxed()
-                    .flatMap(machine -> listOnMachine(machine).stream());
-        }
-
-        private boolean mayMove(Reservation hosted) {
-            return (hosted.getSpec().getLatencyLimitMs() > waiting.getLatencyLimitMs()
-                            || hosted.getSpec().getPriority() < waiting.getPriority())
-                    && (canLeaveSite(hosted)
-                            || streamDestinations(hosted, waiting, unchanged)
-                                    .findAny()
-                                    .isPresent());
-        }
+        Resources size = Resources.of(waiting.spec()).withoutUplink();
+        return IntStream.range(0, context.getSite().machines().size())
+                .filter(machine -> byMachine.containsKey(machine) || size.fitsIn(projection.getFreeOnMachine(machine)))
+                .boxed()
+                .flatMap(machine -> Stream.ofNullable(
+                        planMoves(waiting, machine, byMachine.getOrDefault(machine, List.of()), candidates, siteRoom)))
+                .min(Plan.COST_ORDER)
+                .orElse(null);
     }
 
     /** Slots and memory must come from the machine. Uplink, and room under a quota, may come from any. */
-    private @Nullable Plan planMoves(Demand waiting, int machine, Candidates candidates, Resources siteRoom) {
+    private @Nullable Plan planMoves(
+            Demand waiting,
+            int machine,
+            List<Reservation> onMachine,
+            List<Reservation> candidates,
+            Resources siteRoom) {
         TaskSpec spec = waiting.spec();
         ResourcesByMachine claimed = claims.sumPendingClaims(spec.getPriority(), waiting.cause());
         Resources size = Resources.of(spec).withoutUplink();
         Resources deficit = size.getExcessOver(projection.getFreeOnMachine(machine));
         // Without a deficit, the task lacks a device, a server or its weights.
-        List<Reservation> ranked =
-                new ArrayList<>(choice.rank(candidates.listOnMachine(machine), deficit.isZero() ? size : deficit));
-        Predicate<Reservation> isBlocked = _ -> false;
+        List<Reservation> ranked = new ArrayList<>(choice.rank(onMachine, deficit.isZero() ? size : deficit));
+        List<Reservation> others = new ArrayList<>(candidates);
         for (int tryCount = 0; tryCount < MAX_MOVE_COUNT; tryCount++) {
             List<Reservation> moved = projection.removeUntil(
                     ranked, () -> capacity.planReservation(projection, machine, spec, claimed) != null);
@@ -217,14 +166,9 @@ final class PreemptionPlanner {
             Resources siteDeficit = plan.demand().getShortfall(siteRoom);
             List<Reservation> evicted = assignDestinations(plan, siteDeficit.isZero());
             if (!siteDeficit.fitsIn(choice.sumFreedResources(evicted).getTotal())) {
+                others.removeIf(other -> !canLeaveSite(other));
                 List<Reservation> further = choice.choose(
-                        candidates
-                                .streamAll()
-                                .filter(isBlocked.negate())
-                                .filter(other -> !moved.contains(other) && canLeaveSite(other))
-                                .toList(),
-                        siteDeficit,
-                        evicted);
+                        others.stream().filter(other -> !moved.contains(other)).toList(), siteDeficit, evicted);
                 moved.addAll(further);
                 evicted.addAll(further);
             }
@@ -234,10 +178,11 @@ final class PreemptionPlanner {
             }
             // The later tasks of that size would be blocked alike.
             List<Reservation> kept = moved.subList(0, moved.indexOf(blocked));
-            isBlocked = isBlocked.or(other -> !kept.contains(other)
-                    && Resources.of(other).equals(Resources.of(blocked))
-                    && other.getSpec().getLatencyLimitMs() == blocked.getSpec().getLatencyLimitMs());
-            ranked.removeIf(isBlocked);
+            Stream.of(ranked, others)
+                    .forEach(list -> list.removeIf(other -> !kept.contains(other)
+                            && Resources.of(other).equals(Resources.of(blocked))
+                            && other.getSpec().getLatencyLimitMs()
+                                    == blocked.getSpec().getLatencyLimitMs()));
         }
         return null;
     }
