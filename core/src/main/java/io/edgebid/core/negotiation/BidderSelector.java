@@ -82,6 +82,9 @@ final class BidderSelector {
 
     private long radiusNanos;
 
+    /** When the radius and the limits of delays were computed. They are averages over all candidates, so they change slowly. */
+    private long averagesNanos = Timing.NEVER;
+
     BidderSelector(
             LeaderContext context,
             PeerTable peers,
@@ -160,8 +163,11 @@ final class BidderSelector {
             if (policy.addressing() != null) {
                 candidates = policy.addressing().selectRecipients(candidates);
             }
-            bidDelays.updateLimits(candidates, context.getNowNanos());
-            radiusNanos = Radius.computeCommonRadius(candidates);
+            if (context.getAge(averagesNanos) >= Timing.TIMER_RESOLUTION) {
+                averagesNanos = context.getNowNanos();
+                bidDelays.updateLimits(candidates, context.getNowNanos());
+                radiusNanos = Radius.computeCommonRadius(candidates);
+            }
         }
     }
 
@@ -218,6 +224,10 @@ final class BidderSelector {
         boolean worthWaiting = false;
         for (Peer peer : allowed) {
             boolean eligible = negotiation.isWithinLimit(peer);
+            if (!eligible && likely.isEmpty() && peer.getRtt().isMeasured()) {
+                // Nothing will be scored. A task with a tight limit comes here again and again while it waits.
+                continue;
+            }
             growth += peer.getLoad().estimateGrowth(negotiation.resources, context.getNowNanos());
             Offer previous = negotiation.offers.get(peer);
             // After a restart, a site may turn out to be within the limit.

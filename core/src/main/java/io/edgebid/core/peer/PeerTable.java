@@ -23,10 +23,17 @@ public final class PeerTable {
     /** Of the moving average. It is short, so that timeouts grow early in a burst. */
     private static final int QUEUEING_SAMPLE_COUNT = 4;
 
+    private static final Comparator<Peer> NEAREST_FIRST =
+            Comparator.comparingLong(peer -> peer.getRtt().getUpperBoundNanos());
+
     private final LeaderContext context;
     private final Map<String, Peer> peersById = new LinkedHashMap<>();
     private final List<Peer> candidates = new ArrayList<>();
     private final SampleDelay sampleDelay = new SampleDelay();
+
+    /** The candidates as last sorted, from which the next sort takes linear time. */
+    private final List<Peer> nearestFirst = new ArrayList<>();
+
     private long queueingDelayNanos;
     private long stateStoreScanNanos = Timing.NEVER;
     private boolean stateStoreLacking;
@@ -46,6 +53,7 @@ public final class PeerTable {
                 peer.getRtt().importWindowMicros(summary.getRttSamplesMicrosList());
                 if (summary.getCandidate()) {
                     candidates.add(peer);
+                    nearestFirst.add(peer);
                 }
             }
         }
@@ -74,9 +82,8 @@ public final class PeerTable {
     }
 
     public List<Peer> listNearestCandidates(int count) {
-        List<Peer> sorted = new ArrayList<>(candidates);
-        sorted.sort(Comparator.comparingLong(peer -> peer.getRtt().getUpperBoundNanos()));
-        return sorted.subList(0, Math.min(count, sorted.size()));
+        nearestFirst.sort(NEAREST_FIRST);
+        return List.copyOf(nearestFirst.subList(0, Math.min(count, nearestFirst.size())));
     }
 
     /**
@@ -150,6 +157,8 @@ public final class PeerTable {
         candidates.addAll(newCandidates);
         // Otherwise all sites would probe the same few at a time.
         Collections.shuffle(candidates, context.getRandom());
+        nearestFirst.clear();
+        nearestFirst.addAll(candidates);
     }
 
     void replaceCandidate(Peer previous, Peer replacement) {
