@@ -45,7 +45,9 @@ public final class FileTrees {
     /** Deletes everything in the directory of {@code path}, except for that and {@code keptSiblings}. */
     public static void deleteSiblings(Path path, Path... keptSiblings) throws IOException {
         try (Stream<Path> entries = Files.list(path.getParent())) {
-            for (Path sibling : entries.filter(entry -> !entry.equals(path) && !List.of(keptSiblings).contains(entry)).toList()) {
+            for (Path sibling : entries.filter(entry ->
+                            !entry.equals(path) && !List.of(keptSiblings).contains(entry))
+                    .toList()) {
                 deleteTree(sibling);
             }
         }

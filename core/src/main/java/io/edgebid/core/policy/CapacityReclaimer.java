@@ -1,9 +1,9 @@
 package io.edgebid.core.policy;
 
-import io.edgebid.core.ledger.Admission;
-import io.edgebid.core.model.Resources;
 import io.edgebid.core.host.ExecutionSupervisor;
 import io.edgebid.core.leader.LeaderContext;
+import io.edgebid.core.ledger.Admission;
+import io.edgebid.core.model.Resources;
 import io.edgebid.core.model.Timing;
 import io.edgebid.core.negotiation.CapacityPolicy;
 import io.edgebid.core.negotiation.ClaimTable;
@@ -141,7 +141,8 @@ public final class CapacityReclaimer {
     /** Spares a waiting task the whole admission check, unless its refusal still needs that check's reason. */
     private boolean mayFit(Waiter waiter) {
         return waiter.startedPlans.isEmpty()
-                || context.getLedger().getCapacity().admit(Resources.of(waiter.spec), _ -> true) instanceof Admission.Admitted;
+                || context.getLedger().getCapacity().admit(Resources.of(waiter.spec), _ -> true)
+                        instanceof Admission.Admitted;
     }
 
     private void startMoves(Waiter waiter, Plan plan) {
@@ -186,9 +187,7 @@ public final class CapacityReclaimer {
         Demand demand = waiter.search.getDemand();
         long timeLeftNanos = demand.deadlineNanos() - context.getNowNanos();
         Plan plan = timeLeftNanos > 0 ? planner.findPlanWithoutMoves(demand) : null;
-        if (plan != null
-                || waiter.startedPlans.size() == MAX_PLAN_COUNT
-                || timeLeftNanos < MIN_TIME_LEFT) {
+        if (plan != null || waiter.startedPlans.size() == MAX_PLAN_COUNT || timeLeftNanos < MIN_TIME_LEFT) {
             return plan;
         }
         plan = planner.findPlan(demand, index, scanBudget);

@@ -1,6 +1,5 @@
 package io.edgebid.core.policy;
 
-import java.util.function.Predicate;
 import static java.util.Objects.requireNonNull;
 
 import io.edgebid.core.host.ExecutionSupervisor;
@@ -20,6 +19,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;

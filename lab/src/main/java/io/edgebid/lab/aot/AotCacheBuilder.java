@@ -1,11 +1,10 @@
 package io.edgebid.lab.aot;
 
-import java.util.regex.Pattern;
-import io.edgebid.node.server.TrainedClasses;
 import io.edgebid.install.FileTrees;
 import io.edgebid.lab.cluster.JvmProfile;
 import io.edgebid.lab.cluster.NodeJvm;
 import io.edgebid.node.platform.JitWarmUp;
+import io.edgebid.node.server.TrainedClasses;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -13,6 +12,7 @@ import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.regex.Pattern;
 
 /** Builds a JDK ahead-of-time cache: loaded and linked classes, and for C2 the profiles of the hot methods. */
 public final class AotCacheBuilder {
@@ -48,8 +48,12 @@ public final class AotCacheBuilder {
                 recordingOption,
                 "-Xlog:class+init=info:file=\"" + initializationLog + "\":none:filecount=0",
                 "-XX:CompileThresholdScaling=0.1",
+                // A method that is still in C2's queue at the end counts as cold.
+                "-XX:CICompilerCount=" + Math.max(2, Runtime.getRuntime().availableProcessors()),
                 // The whole warm-up, which also reaches HTTP/1.1 and the TLS of the API.
                 "-D" + JitWarmUp.ROUND_COUNT_PROPERTY + "=" + JitWarmUp.ROUND_COUNT,
+                // Their profiles would outweigh those of real sockets and disks.
+                "-D" + JitWarmUp.BURST_COUNT_PROPERTY + "=0",
                 "-Dedgebid.initializeClasses=true"));
         new TrainingRun(recordingJvm, installed, profile == JvmProfile.PRODUCTION ? PROFILING_ROUND_COUNT : 1)
                 .trainNode(directory.resolve("city"));

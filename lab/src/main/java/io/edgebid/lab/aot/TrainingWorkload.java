@@ -1,13 +1,13 @@
 package io.edgebid.lab.aot;
 
-import java.util.SplittableRandom;
-import java.util.ArrayList;
 import io.edgebid.api.TaskKind;
 import io.edgebid.api.TaskSubmission;
 import io.edgebid.client.SiteClient;
 import io.edgebid.lab.scenario.City;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -68,7 +68,10 @@ final class TrainingWorkload {
         Thread.sleep(TURN_INTERVAL);
         callAll(ids, interval, origin::offloadTask);
         Thread.sleep(TURN_INTERVAL);
-        callAll(ids, Duration.ZERO, id -> origin.recallTask(id, UUID.randomUUID().toString()));
+        callAll(
+                ids,
+                Duration.ZERO,
+                id -> origin.recallTask(id, UUID.randomUUID().toString()));
         waitForReply(origin.shedTasks(taskCount / 2));
         callAll(ids, Duration.ZERO, origin::cancelTask);
         sendSingleRequests(origin);
@@ -109,11 +112,15 @@ final class TrainingWorkload {
                 null,
                 null,
                 null,
-                stateBytes == 0 ? null : "state_bytes=%d changed_bytes_per_s=200 context_tokens=%d".formatted(stateBytes, kind == TaskKind.CHAT ? 100 : 0),
+                stateBytes == 0
+                        ? null
+                        : "state_bytes=%d changed_bytes_per_s=200 context_tokens=%d"
+                                .formatted(stateBytes, kind == TaskKind.CHAT ? 100 : 0),
                 null);
     }
 
-    private static void callAll(List<String> ids, Duration interval, Function<String, CompletableFuture<?>> call) throws InterruptedException {
+    private static void callAll(List<String> ids, Duration interval, Function<String, CompletableFuture<?>> call)
+            throws InterruptedException {
         List<CompletableFuture<?>> replies = new ArrayList<>();
         for (String id : ids) {
             replies.add(call.apply(id));

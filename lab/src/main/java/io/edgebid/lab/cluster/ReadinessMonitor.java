@@ -20,8 +20,8 @@ public final class ReadinessMonitor {
     private static final Duration POLL_INTERVAL_PER_NODE = Duration.ofMillis(2);
 
     private static final Duration PROGRESS_INTERVAL = Duration.ofSeconds(3);
-    /** Counted from the last progress. */
-    private static final Duration STALL_TIMEOUT = Duration.ofMinutes(2);
+    /** Counted from the last progress. A voter with the production profile compiles for over a minute before it listens. */
+    private static final Duration STALL_TIMEOUT = Duration.ofMinutes(5);
 
     /** The stages of a node's start-up, in order. */
     public enum Stage {

@@ -14,6 +14,9 @@ public final class JitWarmUp {
     /** The laboratory lowers {@link #ROUND_COUNT} with it for machines that do not vote (journal/full-size-runs.md). */
     public static final String ROUND_COUNT_PROPERTY = "edgebid.warmUpRounds";
 
+    /** How many bursts follow the rounds. Only C2 gains from them. */
+    public static final String BURST_COUNT_PROPERTY = "edgebid.warmUpBursts";
+
     /** With a node's JVM options, a method is compiled at its 24th call, or at a later multiple of 8. */
     public static final int ROUND_COUNT = Integer.getInteger(ROUND_COUNT_PROPERTY, 48);
 

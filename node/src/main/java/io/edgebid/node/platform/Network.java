@@ -1,8 +1,8 @@
 package io.edgebid.node.platform;
 
-import io.edgebid.core.proto.Frame;
 import io.edgebid.core.model.FrameSender;
 import io.edgebid.core.model.NodeId;
+import io.edgebid.core.proto.Frame;
 import java.util.Collection;
 
 /** Authenticated frames to other nodes, connecting on demand. Called on the event loop, never for the node itself. */

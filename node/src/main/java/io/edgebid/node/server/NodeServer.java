@@ -18,6 +18,7 @@ import io.edgebid.node.http.ApiServer;
 import io.edgebid.node.http.ApiWarmUp;
 import io.edgebid.node.http.LogRoutes;
 import io.edgebid.node.metrics.NodeMetrics;
+import io.edgebid.node.platform.JitWarmUp;
 import io.edgebid.node.platform.Network;
 import io.edgebid.node.platform.NodeObserver;
 import io.edgebid.node.platform.Platform;
@@ -206,6 +207,10 @@ public final class NodeServer {
             }
             ApiWarmUp.exerciseRequestPath(apiTls);
         });
+        int burstCount = Integer.getInteger(JitWarmUp.BURST_COUNT_PROPERTY, 0);
+        if (burstCount > 0) {
+            var _ = BurstWarmUp.exerciseBursts(burstCount, settings.policy(), plugin);
+        }
         if (!servingEarly) {
             startServing();
         }
@@ -218,7 +223,9 @@ public final class NodeServer {
             new HeapTrimmer(loop, new SplittableRandom(), runtime::totalMemory, runtime.maxMemory(), System::gc, node)
                     .start();
         }
-        Channel peerListener = transport.bindListener(config.peerListenAddress(), networkBridge == null ? calls : networkBridge.wrapReceiver(calls, node::isValid));
+        Channel peerListener = transport.bindListener(
+                config.peerListenAddress(),
+                networkBridge == null ? calls : networkBridge.wrapReceiver(calls, node::isValid));
         apiListener = apiLoop.bindListener(config.apiListenAddress(), this::acceptApiConnection);
         reloader.start();
         if (processes != null) {

@@ -33,7 +33,9 @@ public final class TrainedClasses {
         try {
             Files.readAllLines(getListFile(Path.of(cacheFile))).forEach(TrainedClasses::initializeClass);
         } catch (IOException e) {
-            LOG.warn("the first burst will be slower, since the AOT cache's list of classes is unreadable: {}", e.toString());
+            LOG.warn(
+                    "the first burst will be slower, since the AOT cache's list of classes is unreadable: {}",
+                    e.toString());
         }
     }
 

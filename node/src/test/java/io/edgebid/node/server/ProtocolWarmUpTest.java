@@ -8,6 +8,12 @@ import org.junit.jupiter.api.Test;
 
 class ProtocolWarmUpTest {
     @Test
+    void burstPlacesMoreTasksThanItsOriginHolds() {
+        assertThat(BurstWarmUp.exerciseBursts(1, NegotiationPolicy.DEFAULT, new NodePlugin() {}))
+                .isGreaterThan(500);
+    }
+
+    @Test
     void placesEverySubmissionAndSomeOffloads() {
         int submissionCount = JitWarmUp.ROUND_COUNT * 5;
 
