@@ -25,14 +25,20 @@ final class RequestThrottle {
      */
     private static final long TARGET_WAIT_NANOS = MILLISECONDS.toNanos(600);
 
-    /** A site is stalled once it has answered nothing for this long, so a burst of this length is sent whole. */
+    /** A site is stalled once it has answered nothing during this much load, so a burst of this length is sent whole. */
     private static final long BURST_ALLOWANCE_NANOS = MILLISECONDS.toNanos(200);
 
     /** Enough requests to share the site's commits, and to raise the limit again after a stall. */
     static final int MIN_OPEN_COUNT = 24;
 
-    /** Leaves the site more than half of its time for a decision. */
-    private static final long QUEUE_TIMEOUT_NANOS = MILLISECONDS.toNanos(500);
+    /** A request then goes to a site that is only silent, with more than half of the time for a decision left. */
+    private static final long SILENCE_TIMEOUT_NANOS = MILLISECONDS.toNanos(500);
+
+    /** The site's own queue refuses a request of this age, so an earlier refusal could be false. */
+    private static final long QUEUE_TIMEOUT_NANOS = MILLISECONDS.toNanos(1_000);
+
+    /** A longer gap between calls is no load, and may be a stall of this process, which makes any site look silent. */
+    private static final long MAX_CALL_GAP_NANOS = MILLISECONDS.toNanos(5);
 
     /** Outlasts a call's timeout, so that a site that is too busy to respond at all stays throttled. */
     private static final long LATE_PING_RETENTION_NANOS = MILLISECONDS.toNanos(3_000);
@@ -53,30 +59,44 @@ final class RequestThrottle {
 
     private long sequenceNumber;
     private long starvationEndNanos;
-    private long lastAnswerNanos;
+    private long lastCallNanos;
+
+    /** For how long calls have been made since the latest answer. */
+    private long unansweredLoadNanos;
 
     /** {@code hasSilentNode} says whether a node's answer to a ping is overdue. */
     RequestThrottle(Scheduler scheduler, BooleanSupplier hasSilentNode) {
         this.hasSilentNode = hasSilentNode;
         this.scheduler = scheduler;
-        starvationEndNanos = lastAnswerNanos = scheduler.nanoTime();
+        starvationEndNanos = lastCallNanos = scheduler.nanoTime();
     }
 
     /** Runs exactly one of the callbacks, now or within {@link #QUEUE_TIMEOUT_NANOS} of {@code calledNanos}. */
     void enqueueRequest(String taskId, int priority, long calledNanos, Sender sender, Runnable onRefused) {
         Entry entry = new Entry(taskId, priority, sequenceNumber++, sender);
+        unansweredLoadNanos += Math.min(scheduler.nanoTime() - lastCallNanos, MAX_CALL_GAP_NANOS);
+        lastCallNanos = scheduler.nanoTime();
         sendWaitingRequests();
         if (!mustWait()) {
             sendRequest(entry);
             return;
         }
         waiting.add(entry);
-        var _ = scheduler.schedule(calledNanos + QUEUE_TIMEOUT_NANOS - scheduler.nanoTime(), () -> {
+        reviewRequest(entry, calledNanos + SILENCE_TIMEOUT_NANOS, () ->
+                reviewRequest(entry, calledNanos + QUEUE_TIMEOUT_NANOS, () -> {
+                    waiting.remove(entry);
+                    onRefused.run();
+                }));
+    }
+
+    /** Sends the request at {@code dueNanos} if it still waits, unless the site is limited then. */
+    private void reviewRequest(Entry entry, long dueNanos, Runnable onLimited) {
+        var _ = scheduler.schedule(dueNanos - scheduler.nanoTime(), () -> {
             sendWaitingRequests();
             if (waiting.contains(entry) && !isLimiting()) {
                 sendRequest(entry);
-            } else if (waiting.remove(entry)) {
-                onRefused.run();
+            } else if (waiting.contains(entry)) {
+                onLimited.run();
             }
         });
     }
@@ -108,7 +128,7 @@ final class RequestThrottle {
     }
 
     private boolean isStalled() {
-        return scheduler.nanoTime() - lastAnswerNanos >= BURST_ALLOWANCE_NANOS && isAtLimit();
+        return unansweredLoadNanos >= BURST_ALLOWANCE_NANOS && isAtLimit();
     }
 
     private boolean isAtLimit() {
@@ -141,7 +161,7 @@ final class RequestThrottle {
                 removeOldAnswers();
                 answerTimesNanos.add(scheduler.nanoTime());
             }
-            lastAnswerNanos = scheduler.nanoTime();
+            unansweredLoadNanos = 0;
             sendWaitingRequests();
         });
     }

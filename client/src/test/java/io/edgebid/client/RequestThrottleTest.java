@@ -85,6 +85,32 @@ class RequestThrottleTest implements Scheduler {
     }
 
     @Test
+    void sendsABurstWholeThatAStallOfTheCallerHasStretched() {
+        siteIdleNanos = MILLISECONDS.toNanos(900);
+        offerLoad(40, MILLISECONDS.toNanos(2));
+        advanceTime(MILLISECONDS.toNanos(250));
+        throttle.recordLatePing();
+
+        offerLoad(35, MILLISECONDS.toNanos(2));
+
+        assertThat(sentIds).hasSize(75);
+    }
+
+    @Test
+    void refusesNothingThatAStalledSiteStillAnswersInTime() {
+        siteIdleNanos = MILLISECONDS.toNanos(800);
+        offerLoad(60, MILLISECONDS.toNanos(4));
+        throttle.recordLatePing();
+        offerLoad(15, MILLISECONDS.toNanos(4));
+        assertThat(sentIds).hasSize(60);
+
+        advanceTime(MILLISECONDS.toNanos(2_000));
+
+        assertThat(refusedIds).isEmpty();
+        assertThat(timelyCount).isEqualTo(75);
+    }
+
+    @Test
     void staysThrottledWhileASaturatedSiteDoesNotRespond() {
         offerLoad(2_000, MILLISECONDS.toNanos(2));
         siteIdleNanos = nowNanos + MILLISECONDS.toNanos(1_900);
