@@ -26,11 +26,9 @@ import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
-import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.URI;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -168,18 +166,7 @@ public final class GatewayServer implements AutoCloseable {
         if (files == null) {
             return null;
         }
-        byte[] certificates = Files.readAllBytes(baseDirectory.resolve(files.certificateFile()));
-        byte[] key = secrets.readSecret(baseDirectory.resolve(files.keyFile())).getBytes(StandardCharsets.UTF_8);
-        try {
-            return SslContextBuilder.forServer(new ByteArrayInputStream(certificates), new ByteArrayInputStream(key))
-                    .protocols("TLSv1.3", "TLSv1.2")
-                    .build();
-        } catch (IllegalArgumentException e) {
-            throw new IllegalArgumentException(
-                    "tls: %s and %s must be a certificate chain and its key, as PEM: %s"
-                            .formatted(files.certificateFile(), files.keyFile(), e.getMessage()),
-                    e);
-        }
+        return ServerTls.createContext(files, Files.readAllBytes(baseDirectory.resolve(files.certificateFile())), secrets.readSecret(baseDirectory.resolve(files.keyFile())));
     }
 
     private static Map<String, PeerGateway> readPeers(GatewayConfig config, Path baseDirectory, SecretReader secrets)

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.nio.file.Files;
 import java.io.BufferedReader;
 import java.io.InputStreamReader;
 import java.net.InetAddress;
@@ -20,6 +21,17 @@ import org.junit.jupiter.api.Test;
 
 /** Keys, TLS, and requests that the gateway rejects by itself. */
 class AccessTest extends AbstractGatewayTest {
+    @Test
+    void refusesToStartWithTheKeyOfAnotherCertificate() throws Exception {
+        TestCertificate.writeFiles(directory);
+        String otherKey = Files.readString(directory.resolve("key.pem"));
+        TestCertificate.writeFiles(directory);
+        Files.writeString(directory.resolve("key.pem"), otherKey);
+
+        assertThatThrownBy(() -> startGateway("token", TestCertificate.SETTING))
+                .hasMessage("tls: the key_file key.pem does not belong to the first certificate in certificate.pem");
+    }
+
     @Test
     void keysHaveRolesAndSeparateConversations() throws Exception {
         addHost(true);
