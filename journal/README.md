@@ -106,6 +106,7 @@ One file for each key decision: the problem, the options with their numbers, and
 - [Logs, and limits of memory](logs-and-limits.md)
 - [Release 0.5.0 as the oldest peer](oldest-peer.md)
 - [One limiter](one-limiter.md)
+- [An overloaded leader keeps its tasks](overloaded-leader.md)
 - [A pipelined log](pipelined-log.md)
 - [The promises of 0.6.0, checked from outside](promise-check-0.6.md)
 - [One reconciler for each task](reconciler.md)

@@ -82,8 +82,10 @@ final class RequestThrottle {
             return;
         }
         waiting.add(entry);
-        reviewRequest(entry, calledNanos + SILENCE_TIMEOUT_NANOS, () ->
-                reviewRequest(entry, calledNanos + QUEUE_TIMEOUT_NANOS, () -> {
+        reviewRequest(
+                entry,
+                calledNanos + SILENCE_TIMEOUT_NANOS,
+                () -> reviewRequest(entry, calledNanos + QUEUE_TIMEOUT_NANOS, () -> {
                     waiting.remove(entry);
                     onRefused.run();
                 }));

@@ -166,7 +166,10 @@ public final class GatewayServer implements AutoCloseable {
         if (files == null) {
             return null;
         }
-        return ServerTls.createContext(files, Files.readAllBytes(baseDirectory.resolve(files.certificateFile())), secrets.readSecret(baseDirectory.resolve(files.keyFile())));
+        return ServerTls.createContext(
+                files,
+                Files.readAllBytes(baseDirectory.resolve(files.certificateFile())),
+                secrets.readSecret(baseDirectory.resolve(files.keyFile())));
     }
 
     private static Map<String, PeerGateway> readPeers(GatewayConfig config, Path baseDirectory, SecretReader secrets)

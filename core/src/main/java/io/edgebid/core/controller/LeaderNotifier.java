@@ -7,6 +7,7 @@ import io.edgebid.core.peer.Prober;
 import io.edgebid.core.proto.Frame;
 import io.edgebid.core.proto.LeaderNotice;
 import java.util.List;
+import java.util.function.BiConsumer;
 
 /** Tells the site's nodes who leads, and keeps the voters supplied with what a successor needs. */
 final class LeaderNotifier {
@@ -40,7 +41,7 @@ final class LeaderNotifier {
         this.silentPeerTimeout = firstStart ? FIRST_START_TIMEOUT : Timing.OUTAGE_TIMEOUT;
     }
 
-    void tick(List<Integer> voters) {
+    void tick(List<Integer> voters, BiConsumer<Integer, Frame.Builder> sender) {
         boolean becameReady = !ready
                 && components.prober.arePeersMeasured(context.getAge(context.getStartNanos()) > silentPeerTimeout);
         ready |= becameReady;
@@ -56,6 +57,7 @@ final class LeaderNotifier {
         LeaderNotice notice = LeaderNotice.newBuilder()
                 .setTerm(context.getLedger().getTerm())
                 .setReady(ready)
+                .setExtendsLeases(true)
                 .setPeerWaitEnded(peerWaitEnded)
                 .setReconciling(context.isReconciling())
                 .setWorkerStopping(isQuorumNeeded())
@@ -79,8 +81,7 @@ final class LeaderNotifier {
                 continue;
             }
             if (summaryDue || anyLeaving || !components.workers.isReporting(node)) {
-                context.sendToNode(
-                        node, Frame.newBuilder().setLeaderNotice(voters.contains(node) ? voterNotice : notice));
+                sender.accept(node, Frame.newBuilder().setLeaderNotice(voters.contains(node) ? voterNotice : notice));
             }
         }
     }

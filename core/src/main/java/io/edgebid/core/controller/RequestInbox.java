@@ -1,5 +1,6 @@
 package io.edgebid.core.controller;
 
+import io.edgebid.core.leader.TimeSlice;
 import io.edgebid.core.model.WorkLimits;
 import io.edgebid.core.origin.RequestTable.Caller;
 import io.edgebid.core.proto.ClientRequest;
@@ -29,9 +30,12 @@ final class RequestInbox {
     }
 
     /** Removes the oldest requests, up to a batch's limit, and passes each to {@code handler}. */
-    void takeBatch(boolean admissionBacklogged, Consumer<Entry> handler) {
+    void takeBatch(boolean admissionBacklogged, TimeSlice slice, Consumer<Entry> handler) {
         for (int count = 0; !entriesByCaller.isEmpty() && count < getBatchLimit(admissionBacklogged); count++) {
             handler.accept(entriesByCaller.pollFirstEntry().getValue());
+            if (slice.isOver()) {
+                return;
+            }
         }
     }
 

@@ -6,6 +6,7 @@ import io.edgebid.core.failover.RequestRouter.Route;
 import io.edgebid.core.failover.TableHost;
 import io.edgebid.core.leader.LeaderContext;
 import io.edgebid.core.leader.Output;
+import io.edgebid.core.leader.TimeSlice;
 import io.edgebid.core.ledger.Ledger;
 import io.edgebid.core.model.Formats;
 import io.edgebid.core.model.Quorum;
@@ -23,6 +24,7 @@ import io.edgebid.core.proto.ClientRequest;
 import io.edgebid.core.proto.CommitteeStatus;
 import io.edgebid.core.proto.ForwardedRequest;
 import io.edgebid.core.proto.LeaderNotice;
+import io.edgebid.core.proto.LeaseExtension;
 import io.edgebid.core.proto.LeaseRequest;
 import io.edgebid.core.proto.LedgerRecord;
 import io.edgebid.core.proto.PeerSummary;
@@ -65,6 +67,7 @@ public final class SiteController implements OriginController {
 
     private final RequestInbox inbox = new RequestInbox();
     private final List<Runnable> deferredInputs = new ArrayList<>();
+    private final List<Output.NodeFrame> firstNotices = new ArrayList<>();
     private boolean started;
 
     /**
@@ -100,7 +103,8 @@ public final class SiteController implements OriginController {
         this.requestHandler = new RequestHandler(context, components, views);
         this.notifier = new LeaderNotifier(context, components, inherited.getReady());
 
-        notifier.tick(quorum.getVoters());
+        // The workers renew their leases only once they know this leader, and these notices depend on no record.
+        notifier.tick(quorum.getVoters(), (node, frame) -> firstNotices.add(new Output.NodeFrame(node, frame.build())));
         components.origin.expireReadiness(leaderContactNanos);
         context.schedule(WORKER_REPORT_DELAY, this::start);
     }
@@ -177,6 +181,11 @@ public final class SiteController implements OriginController {
         }
     }
 
+    /** See {@link io.edgebid.core.lease.WorkerLeases#extendLeases}. It runs no timer, so it takes little time. */
+    public @Nullable LeaseExtension extendLeases(int node, LeaseExtension request, long nowNanos) {
+        return components.workers.extendLeases(node, request, nowNanos);
+    }
+
     /** See {@link io.edgebid.core.lease.WorkerLeases#setPreviousLeader}. */
     public void setPreviousLeader(int node) {
         components.workers.setPreviousLeader(node);
@@ -211,7 +220,10 @@ public final class SiteController implements OriginController {
 
     /** Returns whether {@code site} has stopped hearing this leader, although none of its own envelopes was lost, as in a cut. */
     public boolean isOneWay(String site) {
-        if (!isUnanswered(site) || context.isAwaitingPeers()) {
+        // A leader that is short of time reads its replies late, and so would a successor.
+        if (!isUnanswered(site)
+                || context.isAwaitingPeers()
+                || context.getTimers().getDelay().isSaturated()) {
             return false;
         }
         Peer peer = components.peers.getPeer(site);
@@ -238,7 +250,7 @@ public final class SiteController implements OriginController {
     /** Returns when {@link #endBatch} next has work to do. */
     @Override
     public long getNextDueNanos() {
-        return started && !inbox.isEmpty()
+        return context.isNextBatchRequested() || (started && !inbox.isEmpty())
                 ? context.getNowNanos()
                 : Math.min(context.getTimers().getNextDueNanos(), failover.getNextDueNanos());
     }
@@ -254,11 +266,14 @@ public final class SiteController implements OriginController {
         }
         // First, so that overdue holds go before anything else is admitted.
         components.bidder.expireHolds();
-        for (Runnable timer = context.getTimers().pollDue(nowNanos);
-                timer != null;
-                timer = context.getTimers().pollDue(nowNanos)) {
-            timer.run();
-            dispatcher.endTransaction();
+        Runnable timer = context.getTimers().pollDue(nowNanos);
+        if (timer != null) {
+            TimeSlice slice = context.startSlice();
+            do {
+                timer.run();
+                dispatcher.endTransaction();
+                timer = slice.isOver() ? null : context.getTimers().pollDue(nowNanos);
+            } while (timer != null);
         }
     }
 
@@ -266,22 +281,33 @@ public final class SiteController implements OriginController {
     @Override
     public void endBatch(long nowNanos) {
         advanceTime(nowNanos);
+        context.startBatch();
         failover.deliverLocalInputs();
         components.blobs.startCopies();
         if (started) {
-            inbox.takeBatch(components.requests.getAdmission().isBacklogged(), entry -> {
+            inbox.takeBatch(components.requests.getAdmission().isBacklogged(), context.startSlice(), entry -> {
                 executeRequest(entry);
                 dispatcher.endTransaction();
             });
         }
         components.bidder.reviseBids();
-        do {
-            components.manager.advanceNegotiations(dispatcher::endTransaction);
-        } while (components.reclaimer.advance(dispatcher::endTransaction)
-                || components.requests.getAdmission().admitWaiting(dispatcher::endTransaction));
+        advancePlacements();
         failover.endBatch();
         dispatcher.endTransaction();
         components.eventQueries.reviewWaitingQueries();
+    }
+
+    /** Admitted requests go first, so a leader admits only as many as it has time for. */
+    private void advancePlacements() {
+        TimeSlice slice = context.startSlice();
+        do {
+            components.manager.advanceNegotiations(slice, dispatcher::endTransaction);
+            if (slice.isOver()) {
+                context.requestNextBatch();
+                return;
+            }
+        } while (components.reclaimer.advance(dispatcher::endTransaction)
+                || components.requests.getAdmission().admitWaiting(slice, dispatcher::endTransaction));
     }
 
     private void executeRequest(RequestInbox.Entry entry) {
@@ -325,6 +351,8 @@ public final class SiteController implements OriginController {
     public List<Output.NodeFrame> takeImmediateFrames() {
         List<Output.NodeFrame> frames = components.workers.getCommands().takeImmediateFrames();
         components.blobs.drainFrames(frames);
+        frames.addAll(firstNotices);
+        firstNotices.clear();
         return frames;
     }
 
@@ -363,7 +391,7 @@ public final class SiteController implements OriginController {
     }
 
     private void tick() {
-        context.schedule(Timing.computeTickDelay(context.getNowNanos()), this::tick);
+        long startNanos = context.readClock();
         raiseFormat();
 
         rollbackDetector.tick();
@@ -394,8 +422,11 @@ public final class SiteController implements OriginController {
         components.prober.tick();
         failover.tick();
         components.cachePlanner.tick();
-        notifier.tick(quorum.getVoters());
+        notifier.tick(quorum.getVoters(), context::sendToNode);
         Retention.removeExpiredRows(context);
+        // Ticks get at most half of the time. One that outlasted its interval would otherwise run before every input.
+        long pauseEndNanos = context.getNowNanos() + 2 * (context.readClock() - startNanos);
+        context.scheduleAt(pauseEndNanos + Timing.computeTickDelay(pauseEndNanos), this::tick);
     }
 
     /** Precedes every other record of a term, so that none is written in a format below the minimum. */

@@ -65,6 +65,7 @@ final class TableLedgers {
                 site.getRandom(),
                 site.getNowNanos());
         context.setMoveDurationListener(site.getMoveDurationListener());
+        context.setClock(site::readClock);
         inherited.tasks().forEach(task -> loadTask(context, task, unixMillis));
         return context;
     }

@@ -108,9 +108,14 @@ public final class MachineSelector {
     /** The admission check for one machine of a projection. Returns the task's reservation there, or null if it would not fit. */
     public @Nullable Reservation planReservation(
             CapacityProjection projection, int machine, TaskSpec spec, ResourcesByMachine claimed) {
-        return canTakeTasks(machine, spec) && !capacity.getHealth(machine).getQuarantined()
+        return mayPlanReservation(machine, spec)
                 ? devices.planReservation(projection, machine, spec, claimed.getOnMachine(machine))
                 : null;
+    }
+
+    /** Returns false if {@link #planReservation} returns null whatever the projection. */
+    public boolean mayPlanReservation(int machine, TaskSpec spec) {
+        return canTakeTasks(machine, spec) && !capacity.getHealth(machine).getQuarantined();
     }
 
     /** Returns what the task takes on the machine, with the weights of a model server that has no task there yet. */

@@ -5,6 +5,8 @@ import static java.util.Objects.requireNonNull;
 import io.edgebid.core.health.MachineSelector;
 import io.edgebid.core.health.Quarantines;
 import io.edgebid.core.leader.LeaderContext;
+import io.edgebid.core.leader.SlicedJob;
+import io.edgebid.core.leader.TimeSlice;
 import io.edgebid.core.lease.SiteLeaseHolder;
 import io.edgebid.core.lease.WorkerCommands;
 import io.edgebid.core.lease.WorkerLeases;
@@ -61,6 +63,7 @@ public final class ExecutionSupervisor {
     private final SavedExecutionRecorder savedExecutions;
     private final Relocator relocator;
     private final IdleReservations idleReservations;
+    private final SlicedJob retries;
     /** Reservations that wait for a worker or a lease, by hold id. */
     private final Map<Long, Long> retryDueNanos = new LinkedHashMap<>();
 
@@ -92,6 +95,7 @@ public final class ExecutionSupervisor {
         this.recorder = new ExecutionRecorder(
                 context, executions, relocations, preparations, checkpoints, backoff, health, reporter);
         this.idleReservations = new IdleReservations(context, siteLeases, this::update);
+        this.retries = new SlicedJob(context, this::retryDueReservations);
         this.lateResults = new LateResults(context, reporter);
         this.savedExecutions = new SavedExecutionRecorder(context, lateResults, this::update, this::reportStatus);
         this.relocator = new Relocator(
@@ -268,6 +272,10 @@ public final class ExecutionSupervisor {
         relocator.tick();
         idleReservations.tick();
         reporter.tick();
+        retries.run();
+    }
+
+    private boolean retryDueReservations(TimeSlice slice) {
         int retryCount = 0;
         for (Long holdId : List.copyOf(retryDueNanos.keySet())) {
             if (retryCount < WorkLimits.MAX_TASKS_PER_TICK
@@ -279,8 +287,12 @@ public final class ExecutionSupervisor {
                     update(reservation.toBuilder());
                     context.endTransaction();
                 }
+                if (slice.isOver()) {
+                    return false;
+                }
             }
         }
+        return true;
     }
 
     /**

@@ -6,6 +6,7 @@ import io.edgebid.core.model.NodeId;
 import io.edgebid.core.model.Site;
 import io.edgebid.core.model.TableIds;
 import io.edgebid.core.model.Timing;
+import io.edgebid.core.model.WorkLimits;
 import io.edgebid.core.proto.Attempt;
 import io.edgebid.core.proto.Frame;
 import io.edgebid.core.proto.LedgerPosition;
@@ -20,6 +21,7 @@ import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Queue;
+import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -51,11 +53,14 @@ public final class LeaderContext {
     private Output output = new Output();
     private MoveDurationListener moveDurationListener = MoveDurationListener.NONE;
     private long nowNanos;
+    private LongSupplier clock = this::getNowNanos;
     private long runningSinceNanos;
     private long totalSyncNanos;
     private long commitLatencyNanos;
+    private long inputDelayNanos;
     private long lastId;
     private LedgerPosition committedPosition;
+    private boolean nextBatchRequested;
     private boolean reconciling;
     private boolean awaitingPeers;
 
@@ -120,6 +125,20 @@ public final class LeaderContext {
     /** Returns when this term began, which is later than the start of every lease that an earlier leader granted. */
     public long getStartNanos() {
         return startNanos;
+    }
+
+    /** Without a clock, work takes no time. */
+    public void setClock(LongSupplier clock) {
+        this.clock = clock;
+    }
+
+    /** Returns a time that, unlike {@link #getNowNanos}, advances during an input. It may only decide when work is done. */
+    public long readClock() {
+        return clock.getAsLong();
+    }
+
+    public TimeSlice startSlice() {
+        return new TimeSlice(clock);
     }
 
     public long getAge(long timeNanos) {
@@ -271,6 +290,16 @@ public final class LeaderContext {
         commitLatencyNanos = latencyNanos;
     }
 
+    /** Takes how long the oldest unread input of the workers and other sites has waited. */
+    public void setInputDelayNanos(long delayNanos) {
+        inputDelayNanos = delayNanos;
+    }
+
+    /** Returns whether the work that this leader has already taken on is waiting for its processor. */
+    public boolean isBacklogged() {
+        return inputDelayNanos > 2 * WorkLimits.TIME_SLICE;
+    }
+
     public long getCommitLatencyNanos() {
         return commitLatencyNanos;
     }
@@ -296,6 +325,19 @@ public final class LeaderContext {
     /** Makes a batch end at {@code dueNanos} even if no input arrives, for a decision that is taken only at that step. */
     public void requestBatchAt(long dueNanos) {
         timers.add(dueNanos, () -> {});
+    }
+
+    /** Has another batch follow this one as soon as the waiting inputs have had their turn. */
+    public void requestNextBatch() {
+        nextBatchRequested = true;
+    }
+
+    public boolean isNextBatchRequested() {
+        return nextBatchRequested;
+    }
+
+    public void startBatch() {
+        nextBatchRequested = false;
     }
 
     public MoveDurationListener getMoveDurationListener() {

@@ -7,8 +7,10 @@ import io.edgebid.core.model.Formats;
 import io.edgebid.core.model.Machine;
 import io.edgebid.core.model.Quorum;
 import io.edgebid.core.model.Timing;
+import io.edgebid.core.proto.LeaseExtension;
 import io.edgebid.core.proto.LedgerRecord;
 import io.edgebid.core.proto.Reservation;
+import io.edgebid.core.proto.SiteLeaseDuration;
 import io.edgebid.core.proto.TaskSpec;
 import io.edgebid.core.proto.WorkerRecord;
 import io.edgebid.core.proto.WorkerReport;
@@ -17,6 +19,7 @@ import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The leader's side of the worker leases: who is alive, and when a lease is certainly over.
@@ -102,6 +105,28 @@ public final class WorkerLeases {
             session.renewalDue = true;
         }
         return session.registered;
+    }
+
+    /**
+     * Returns the answer to a worker whose renewal is overdue, or null if it has no lease. The caller sends it once a quorum has
+     * confirmed the leadership. It depends on no record, since a worker applies it only to leases that have not ended.
+     */
+    public @Nullable LeaseExtension extendLeases(int node, LeaseExtension request, long nowNanos) {
+        WorkerSession session = sessionsByNode.get(node);
+        WorkerRecord record = context.getLedger().findWorker(node);
+        if (session == null || record == null || record.getIncarnation() != request.getIncarnation()) {
+            return null;
+        }
+        session.grantNanos = Math.max(session.grantNanos, nowNanos);
+        LeaseExtension.Builder extension =
+                request.toBuilder().setWorkerLeaseNanos(Timing.WORKER_LEASE).clearSiteLeases();
+        for (SiteLeaseDuration lease : request.getSiteLeasesList()) {
+            long durationNanos = Timing.subtractDrift(siteLeases.getExpiryNanos(lease.getLease()) - nowNanos);
+            if (durationNanos > 0) {
+                extension.addSiteLeases(lease.toBuilder().setDurationNanos(durationNanos));
+            }
+        }
+        return extension.build();
     }
 
     /** Makes the node's machines unavailable until its next report. Its lease is not affected. */

@@ -2,6 +2,9 @@ package io.edgebid.core.model;
 
 /** Bounds each step of a leader's work, since Raft's heartbeats and the lease renewals wait behind it. */
 public final class WorkLimits {
+    /** How long one kind of work may keep the event loop from the others. Several fit in the shortest leader timeout. */
+    public static final long TIME_SLICE = Timing.fromMillis(10);
+
     /** The client requests of one batch: a few milliseconds of work. */
     public static final int MAX_REQUESTS_PER_BATCH = 128;
 

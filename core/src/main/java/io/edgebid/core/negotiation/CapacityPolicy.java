@@ -158,6 +158,11 @@ public final class CapacityPolicy {
         return Quotas.findExceeded(quotas, spec, demand, MoveCause.MOVE_CAUSE_RECOVERY, released) == null;
     }
 
+    /** Returns false if {@link #planReservation} returns null whatever the projection. */
+    boolean mayPlanReservation(int machine, TaskSpec spec) {
+        return !isAtTaskLimit(context.getSiteId()) && selector.mayPlanReservation(machine, spec);
+    }
+
     /** See {@link MachineSelector#planReservation}. */
     public @Nullable Reservation planReservation(
             CapacityProjection projection, int machine, TaskSpec spec, ResourcesByMachine claimed) {

@@ -55,9 +55,10 @@ public final class ClaimHandler {
     public void handleClaims(String origin, Claims message) {
         blockingNanosByHoldId.keySet().removeIf(holdId -> reservations.findByHoldId(holdId) == null);
         claims.removeClaims(origin);
+        Map<Integer, List<Reservation>> hostedByMachine = new HashMap<>();
         ClaimQuotes.Builder reply = ClaimQuotes.newBuilder();
         for (Announcement claim : message.getAnnouncementsList()) {
-            findQuote(origin, claim).ifPresent(quote -> {
+            findQuote(origin, claim, hostedByMachine).ifPresent(quote -> {
                 claims.addClaim(
                         origin,
                         claim.getSpec(),
@@ -67,14 +68,18 @@ public final class ClaimHandler {
             });
         }
         message.getQueriesList()
-                .forEach(query -> findQuote(origin, query).map(Quote::message).ifPresent(reply::addQuotes));
+                .forEach(query -> findQuote(origin, query, hostedByMachine)
+                        .map(Quote::message)
+                        .ifPresent(reply::addQuotes));
         // An origin that sends no query may not know the reply.
         if (message.getQueriesCount() > 0) {
             context.send(origin, SiteMessage.newBuilder().setClaimQuotes(reply));
         }
     }
 
-    private Optional<Quote> findQuote(String origin, Announcement terms) {
+    /** {@code hostedByMachine} caches each machine's reservations, the newest first. */
+    private Optional<Quote> findQuote(
+            String origin, Announcement terms, Map<Integer, List<Reservation>> hostedByMachine) {
         TaskSpec spec = terms.getSpec();
         Resources demand = Resources.of(spec);
         if (policy.findRestriction(origin, terms) != null || !demand.fitsIn(capacity.getTotal())) {
@@ -95,11 +100,17 @@ public final class ClaimHandler {
             int index = machine;
             Supplier<@Nullable Reservation> plan =
                     () -> policy.planReservation(projection, index, spec, ResourcesByMachine.EMPTY);
-            List<Reservation> blockers = terms.hasMachine() && machine != terms.getMachine()
+            List<Reservation> blockers = (terms.hasMachine() && machine != terms.getMachine())
+                            || !policy.mayPlanReservation(machine, spec)
                     ? null
                     : projection.removeUntil(
-                            listNewestFirst(reservations.viewHostedOnMachine(machine).stream()
-                                    .filter(hosted -> !uplinkBlockers.contains(hosted))),
+                            hostedByMachine
+                                    .computeIfAbsent(
+                                            machine,
+                                            _ -> listNewestFirst(reservations.viewHostedOnMachine(index).stream()))
+                                    .stream()
+                                    .filter(hosted -> !uplinkBlockers.contains(hosted))
+                                    .toList(),
                             () -> plan.get() != null);
             if (blockers == null) {
                 continue;

@@ -2,6 +2,7 @@ package io.edgebid.core.negotiation;
 
 import io.edgebid.core.cache.ModelDemand;
 import io.edgebid.core.leader.LeaderContext;
+import io.edgebid.core.leader.TimeSlice;
 import io.edgebid.core.lease.SiteLeaseGrantor;
 import io.edgebid.core.model.Cutovers;
 import io.edgebid.core.model.Timing;
@@ -26,7 +27,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
+import java.util.SequencedSet;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -66,7 +67,7 @@ public final class Manager {
     private final ReportRefresher refresher;
     private final BidDelays bidDelays = new BidDelays();
     private final Map<Long, Offer> openOffersByAttemptId = new LinkedHashMap<>();
-    private final Set<Negotiation> changedNegotiations = new LinkedHashSet<>();
+    private final SequencedSet<Negotiation> changedNegotiations = new LinkedHashSet<>();
     private final Map<String, Long> heldDeclineNanosBySite = new HashMap<>();
     private long lastStartNanos = Timing.NEVER;
     private boolean burst;
@@ -183,8 +184,8 @@ public final class Manager {
         }
     }
 
-    /** Takes the next step of each negotiation that has changed, the most urgent first. */
-    public void advanceNegotiations(Runnable afterEach) {
+    /** Takes the next step of each negotiation that has changed, the most urgent first, until {@code slice} is over. */
+    public void advanceNegotiations(TimeSlice slice, Runnable afterEach) {
         if (changedNegotiations.isEmpty()) {
             return;
         }
@@ -192,10 +193,14 @@ public final class Manager {
         changedNegotiations.clear();
         negotiations.sort(URGENCY_ORDER);
         selector.startBatch();
-        for (Negotiation negotiation : negotiations) {
-            if (!negotiation.closed) {
-                advance(negotiation);
+        for (int index = 0; index < negotiations.size(); index++) {
+            if (!negotiations.get(index).closed) {
+                advance(negotiations.get(index));
                 afterEach.run();
+            }
+            if (slice.isOver()) {
+                negotiations.subList(index + 1, negotiations.size()).reversed().forEach(changedNegotiations::addFirst);
+                return;
             }
         }
     }

@@ -1,6 +1,7 @@
 package io.edgebid.core.origin;
 
 import io.edgebid.core.leader.LeaderContext;
+import io.edgebid.core.leader.TimeSlice;
 import io.edgebid.core.model.Timing;
 import io.edgebid.core.model.WorkLimits;
 import io.edgebid.core.proto.Answer;
@@ -26,9 +27,6 @@ public final class AdmissionQueue {
 
     /** In an overload the queue never drains, so a longer wait would place no more tasks. */
     private static final long OVERLOAD_TIMEOUT = Timing.fromMillis(100);
-
-    /** When an overload begins, thousands of requests are overdue at once. */
-    private static final int MAX_REFUSALS_PER_BATCH = 256;
 
     /** Longer syncs do narrow the window, before the decision deadline: the disk may be short of bandwidth. */
     private static final long MAX_EXCLUDED_SYNC_TIME = Timing.fromMillis(500);
@@ -126,13 +124,15 @@ public final class AdmissionQueue {
         }
     }
 
-    /** Admits waiting requests while the window has room, and returns whether it admitted any. */
-    public boolean admitWaiting(Runnable afterEach) {
+    /** Admits waiting requests while the window has room and {@code slice} lasts, and returns whether it admitted any. */
+    public boolean admitWaiting(TimeSlice slice, Runnable afterEach) {
         boolean admitted = false;
-        int refusedCount = 0;
-        while (waiting.size() > computeCapacity() && refusedCount++ < MAX_REFUSALS_PER_BATCH) {
+        while (waiting.size() > computeCapacity()) {
             refuseExcess();
             afterEach.run();
+            if (slice.isOver()) {
+                break;
+            }
         }
         if (waiting.size() > MIN_CAPACITY || (!waiting.isEmpty() && !stopNanosByKey.isEmpty())) {
             // The capacity falls, and stops become slow, even if no input arrives.
@@ -144,13 +144,14 @@ public final class AdmissionQueue {
                 remove(entry);
                 admit(entry.key(), entry.priority(), entry.onAdmitted());
                 admitted = true;
-            } else if (refusedCount++ < MAX_REFUSALS_PER_BATCH) {
-                refuse(entry);
             } else {
-                context.requestBatchAt(context.getNowNanos());
-                break;
+                refuse(entry);
             }
             afterEach.run();
+            if (slice.isOver()) {
+                context.requestNextBatch();
+                break;
+            }
         }
         return admitted;
     }
@@ -224,7 +225,7 @@ public final class AdmissionQueue {
     }
 
     private boolean hasRoom() {
-        return window.hasRoom(countOpenRequests(), isSaturated());
+        return window.hasRoom(countOpenRequests(), isSaturated(), context.isBacklogged());
     }
 
     /** Leaves out the requests whose stops have outlasted a handover, which would keep the rest of a shed waiting. */

@@ -26,9 +26,9 @@ final class AdmissionWindow {
 
     private long averageDelayNanos;
 
-    /** {@code saturated} means that this node is short of processor time. */
-    boolean hasRoom(int openCount, boolean saturated) {
-        return openCount < Math.max(size, saturated ? SATURATED_MIN_REQUEST_COUNT : MIN_REQUEST_COUNT);
+    /** {@code saturated} means that this node is short of processor time, and {@code backlogged} that replies wait for it. */
+    boolean hasRoom(int openCount, boolean saturated, boolean backlogged) {
+        return openCount < Math.max(backlogged ? 0 : size, saturated ? SATURATED_MIN_REQUEST_COUNT : MIN_REQUEST_COUNT);
     }
 
     void recordAdmission(int openCount) {

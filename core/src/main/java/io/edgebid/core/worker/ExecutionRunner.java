@@ -9,6 +9,7 @@ import io.edgebid.core.proto.BlobReference;
 import io.edgebid.core.proto.Checkpoint;
 import io.edgebid.core.proto.ExecutionPhase;
 import io.edgebid.core.proto.ExecutionStatus;
+import io.edgebid.core.proto.LeaseId;
 import io.edgebid.core.proto.StopReason;
 import io.edgebid.core.proto.TakeCheckpoint;
 import io.edgebid.core.worker.HeldLeases.SiteLease;
@@ -84,6 +85,11 @@ final class ExecutionRunner {
 
     boolean isIdle() {
         return running.isEmpty();
+    }
+
+    boolean hasExecutionUnder(LeaseId lease) {
+        return running.values().stream()
+                .anyMatch(execution -> execution.assignment.getLease().equals(lease));
     }
 
     boolean hasDeferredStarts() {

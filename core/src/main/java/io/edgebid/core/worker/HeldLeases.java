@@ -2,10 +2,12 @@ package io.edgebid.core.worker;
 
 import io.edgebid.core.model.Timing;
 import io.edgebid.core.proto.Assignment;
+import io.edgebid.core.proto.LeaseExtension;
 import io.edgebid.core.proto.LeaseId;
 import io.edgebid.core.proto.SiteLeaseDuration;
 import io.edgebid.core.proto.WorkerCommand;
-import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -16,7 +18,7 @@ final class HeldLeases {
     }
 
     private final long killMarginNanos;
-    private final Map<LeaseId, SiteLease> siteLeases = new HashMap<>();
+    private final Map<LeaseId, SiteLease> siteLeases = new LinkedHashMap<>();
     private long leaseExpiryNanos = Timing.NEVER;
 
     /** {@code killMarginNanos} is that of {@link TaskExecutor#getKillMarginNanos}. */
@@ -33,6 +35,41 @@ final class HeldLeases {
             SiteLease lease = getSiteLease(grant.getLease());
             lease.expiryNanos = Math.max(lease.expiryNanos, command.getLeaseStartNanos() + grant.getDurationNanos());
         }
+    }
+
+    /**
+     * Applies only to the leases that have not ended. It can overtake commands, and one of those may start a task that a leader
+     * has restarted elsewhere since that end.
+     */
+    void applyExtension(LeaseExtension extension, long nowNanos) {
+        if (nowNanos >= leaseExpiryNanos) {
+            return;
+        }
+        leaseExpiryNanos = Math.max(leaseExpiryNanos, extension.getStartNanos() + extension.getWorkerLeaseNanos());
+        for (SiteLeaseDuration grant : extension.getSiteLeasesList()) {
+            SiteLease lease = siteLeases.get(grant.getLease());
+            if (lease != null && nowNanos < lease.expiryNanos) {
+                lease.expiryNanos = Math.max(lease.expiryNanos, extension.getStartNanos() + grant.getDurationNanos());
+            }
+        }
+    }
+
+    /** Returns whether the worker lease has missed a renewal. */
+    boolean isRenewalOverdue(long nowNanos) {
+        return isRenewalOverdue(leaseExpiryNanos, nowNanos);
+    }
+
+    /** Lists the site leases that have as little time left, and have not ended. */
+    List<LeaseId> listOverdueSiteLeases(long nowNanos) {
+        return siteLeases.entrySet().stream()
+                .filter(lease -> nowNanos < lease.getValue().expiryNanos
+                        && isRenewalOverdue(lease.getValue().expiryNanos, nowNanos))
+                .map(Map.Entry::getKey)
+                .toList();
+    }
+
+    private static boolean isRenewalOverdue(long expiryNanos, long nowNanos) {
+        return expiryNanos - nowNanos < Timing.WORKER_LEASE - 2 * Timing.WORKER_HEARTBEAT_INTERVAL;
     }
 
     /** Returns null for a task at its origin. */

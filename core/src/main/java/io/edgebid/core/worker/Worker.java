@@ -8,6 +8,8 @@ import io.edgebid.core.proto.Assignment;
 import io.edgebid.core.proto.BlobReference;
 import io.edgebid.core.proto.CatalogStatus;
 import io.edgebid.core.proto.ExecutionStatus;
+import io.edgebid.core.proto.LeaseExtension;
+import io.edgebid.core.proto.SiteLeaseDuration;
 import io.edgebid.core.proto.StopExecution;
 import io.edgebid.core.proto.WorkerCommand;
 import io.edgebid.core.proto.WorkerReport;
@@ -101,6 +103,38 @@ public final class Worker {
     /** A worker that shuts down keeps its lease for as long as it has tasks or checkpoints to hand over. */
     public long getLeaseExpiryNanos() {
         return leases.getExpiryNanos(null);
+    }
+
+    /** Returns whether the worker lease has missed a renewal. */
+    public boolean isRenewalOverdue(long nowNanos) {
+        return leases.isRenewalOverdue(nowNanos);
+    }
+
+    /** Returns null unless tasks depend on a lease that has missed a renewal, and has not ended. */
+    public @Nullable LeaseExtension createExtensionRequest(long nowNanos) {
+        if (executions.isIdle() || nowNanos >= getLeaseExpiryNanos()) {
+            return null;
+        }
+        List<SiteLeaseDuration> siteLeases = leases.listOverdueSiteLeases(nowNanos).stream()
+                .filter(executions::hasExecutionUnder)
+                .map(lease -> SiteLeaseDuration.newBuilder().setLease(lease).build())
+                .toList();
+        return siteLeases.isEmpty() && !isRenewalOverdue(nowNanos)
+                ? null
+                : LeaseExtension.newBuilder()
+                        .setIncarnation(incarnation)
+                        .setStartNanos(nowNanos)
+                        .addAllSiteLeases(siteLeases)
+                        .build();
+    }
+
+    public void handleExtension(LeaseExtension extension, long nowNanos) {
+        executions.stopExpired(nowNanos);
+        // A reading of this worker's clock cannot be in the future, and would grant a lease without end.
+        if (extension.getIncarnation() == incarnation && extension.getStartNanos() <= nowNanos) {
+            leases.applyExtension(extension, nowNanos);
+        }
+        reportChanges(nowNanos);
     }
 
     public List<Assignment> listRunningAssignments() {

@@ -372,7 +372,7 @@ class AdmissionQueueTest {
                     timer = context.getTimers().pollDue(nowNanos)) {
                 timer.run();
             }
-            queue.admitWaiting(() -> {});
+            queue.admitWaiting(context.startSlice(), () -> {});
         } while (nowMs < endMs);
     }
 

@@ -121,6 +121,12 @@ public final class SimulatedNode {
         process.loop.addProcessorNanos(durationNanos);
     }
 
+    /** Makes each input, timer, request and negotiation step of the current process's controller take {@code stepNanos}. */
+    public void setStepNanos(long stepNanos) {
+        reportEvent("steps of " + stepNanos + " ns");
+        process.loop.setStepNanos(stepNanos);
+    }
+
     /** Pauses the machine as a hypervisor does that also stops its monotonic clock. */
     public void pauseWithClock(long durationNanos) {
         reportEvent("pause with a stopped clock for " + Timing.toMillis(durationNanos) + " ms");

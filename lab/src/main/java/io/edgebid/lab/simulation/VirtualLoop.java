@@ -37,6 +37,7 @@ final class VirtualLoop implements EventLoop {
     private boolean throttled;
     private long stoppedClockNanos;
     private long processorNanos;
+    private long stepNanos;
     private long killNanos = Long.MAX_VALUE;
 
     VirtualLoop(EventQueue events, RandomGenerator random, Consumer<Throwable> errorHandler) {
@@ -50,6 +51,13 @@ final class VirtualLoop implements EventLoop {
     }
 
     @Override
+    public long readSliceClock() {
+        block(stepNanos);
+        processorNanos += stepNanos;
+        return nanoTime();
+    }
+
+    @Override
     public long nanoTime() {
         return clockOriginNanos + (long) ((getVirtualNanos() - startNanos - stoppedClockNanos) * clockRate);
     }
@@ -57,6 +65,11 @@ final class VirtualLoop implements EventLoop {
     @Override
     public long getProcessorNanos() {
         return processorNanos;
+    }
+
+    /** Makes each {@link #readSliceClock} take {@code stepNanos} of processor time. */
+    void setStepNanos(long stepNanos) {
+        this.stepNanos = stepNanos;
     }
 
     void addProcessorNanos(long durationNanos) {

@@ -8,6 +8,11 @@ public interface EventLoop {
     /** Returns nanoseconds since an arbitrary moment before the node started: never negative, below 2^61. */
     long nanoTime();
 
+    /** Returns {@link #nanoTime} between two steps of work that a time slice bounds. The simulator can charge a cost for each. */
+    default long readSliceClock() {
+        return nanoTime();
+    }
+
     /** Returns the processor time that the loop has used. Called on the loop. The default suits one whose tasks take none. */
     default long getProcessorNanos() {
         return 0;

@@ -12,6 +12,8 @@ final class LeaderReachability {
     private final StatusTable peers;
     private int probedLeader = -1;
     private long probeStartNanos;
+    private long firstTransferRequestNanos;
+    private long transferRequestNanos = Timing.NEVER;
     private long probeNanos = Timing.NEVER;
 
     LeaderReachability(LocalNode local, StatusTable peers) {
@@ -39,6 +41,20 @@ final class LeaderReachability {
                     unreachable && voter != leader
                             ? PeerStatus.Request.REPORT_UNREACHABLE_LEADER
                             : PeerStatus.Request.PROBE);
+        }
+    }
+
+    /** A leader that stalls answers probes late, so it hands over only if the requests outlast its stalls. */
+    void handleTransferRequest(int follower) {
+        long nowNanos = local.getLoop().nanoTime();
+        if (nowNanos - transferRequestNanos > Timing.LEADER_CHANGE_TIMEOUT) {
+            firstTransferRequestNanos = nowNanos;
+        }
+        transferRequestNanos = nowNanos;
+        RaftMember member = local.getMember();
+        if (member != null
+                && nowNanos - firstTransferRequestNanos >= member.getScheduler().getStallAllowanceNanos()) {
+            member.offerLeadership(follower);
         }
     }
 

@@ -192,6 +192,13 @@ final class RaftScheduler implements RaftNodeExecutor, InstantSource {
         lastReadNanos = nowNanos;
     }
 
+    /** Returns by how much this node's own recent stalls may delay its answer to another node. */
+    long getStallAllowanceNanos() {
+        // The timer that measures a stall can run after the messages that arrived during it.
+        recordStall(loop.nanoTime() - lastReadNanos - MAX_CLOCK_STEP_NANOS);
+        return stallNanos < MIN_FAST_TIMEOUT_NANOS ? 0 : (long) (STALL_FACTOR * stallNanos);
+    }
+
     @Override
     public long millis() {
         return runningNanos / (1_000_000 / TIME_SCALE);

@@ -230,7 +230,7 @@ public final class SiteLog implements ReplicatedLog {
                     recovery.permitForcedRecovery(status.getEchoNanos(), status.getMinForcedPosition());
                 case RECORD_FINAL_POSITION -> local.recordFinalPosition(sender, status.getPosition());
                 case REPORT_UNREACHABLE_LEADER -> reachability.handleReport();
-                case TRANSFER_LEADERSHIP -> offerLeadership(sender.node());
+                case TRANSFER_LEADERSHIP -> loop.execute(() -> reachability.handleTransferRequest(sender.node()));
                 case NONE, PROBE, UNRECOGNIZED -> {}
             }
             recovery.handleStatus(sender, status);

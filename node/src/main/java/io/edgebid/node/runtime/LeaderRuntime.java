@@ -7,13 +7,17 @@ import io.edgebid.core.model.FrameSender;
 import io.edgebid.core.model.NodeId;
 import io.edgebid.core.model.Timing;
 import io.edgebid.core.proto.Frame;
+import io.edgebid.core.proto.LeaseExtension;
 import io.edgebid.core.proto.SiteEnvelope;
 import io.edgebid.core.proto.SiteMessage;
 import io.edgebid.node.platform.EventLoop;
 import io.edgebid.node.platform.NodeObserver;
 import io.edgebid.node.replication.ReplicatedLog;
+import io.edgebid.node.runtime.InputScheduler.Lane;
 import java.util.ArrayDeque;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
@@ -45,6 +49,9 @@ final class LeaderRuntime {
     private final Consumer<RuntimeException> onFailure;
     private final Queue<PendingOutput> pendingOutputs = new ArrayDeque<>();
     private final Queue<Runnable> waitingLogCalls = new ArrayDeque<>();
+    private final InputScheduler inputs;
+    private final Map<NodeId, LeaseExtension> unconfirmedExtensions = new LinkedHashMap<>();
+    private boolean confirmingExtensions;
     private long commitLatencyNanos;
     private long lastCommitNanos = Timing.NEVER;
     private long deferralEndNanos = Long.MAX_VALUE;
@@ -71,6 +78,8 @@ final class LeaderRuntime {
         this.sender = sender;
         this.observer = observer;
         this.onFailure = onFailure;
+        this.inputs = new InputScheduler(loop);
+        context.setClock(loop::readSliceClock);
         requestFlush();
     }
 
@@ -78,6 +87,50 @@ final class LeaderRuntime {
     void deliver(Consumer<SiteController> input) {
         runGuarded(() -> input.accept(controller));
         requestFlush();
+    }
+
+    /** The same once {@code lane} has its turn, which is at once unless this leader is short of time. */
+    void submitInput(Lane lane, Consumer<SiteController> input) {
+        inputs.submitInput(lane, () -> {
+            if (!closed) {
+                deliver(input);
+            }
+        });
+    }
+
+    /** An envelope with a site lease overtakes the others only if they wait for long, since their statuses are then stale. */
+    Lane selectLane(SiteEnvelope envelope) {
+        boolean urgent = inputs.getDelayNanos(Lane.SITE) + inputs.getDelayNanos(Lane.LEASE) > Timing.REPLY_TIMEOUT
+                && envelope.getMessagesList().stream()
+                        .anyMatch(message -> message.hasLeaseRequest() || message.hasLeaseGrant());
+        return urgent ? Lane.LEASE : Lane.SITE;
+    }
+
+    /** Answers a worker whose renewal is overdue. That waits for no input, timer or commit. */
+    void extendLeases(NodeId worker, LeaseExtension request) {
+        runGuarded(() -> {
+            LeaseExtension extension = controller.extendLeases(worker.index(), request, loop.nanoTime());
+            if (extension != null) {
+                unconfirmedExtensions.put(worker, extension);
+                confirmExtensions();
+            }
+        });
+    }
+
+    /** One confirmation at a time serves all the extensions that precede it. */
+    private void confirmExtensions() {
+        if (confirmingExtensions || closed || unconfirmedExtensions.isEmpty()) {
+            return;
+        }
+        confirmingExtensions = true;
+        Map<NodeId, LeaseExtension> extensions = new LinkedHashMap<>(unconfirmedExtensions);
+        unconfirmedExtensions.clear();
+        log.confirmLeadership(() -> {
+            extensions.forEach((worker, extension) -> sender.send(
+                    worker, Frame.newBuilder().setExtension(extension).build()));
+            confirmingExtensions = false;
+            confirmExtensions();
+        });
     }
 
     /** See {@link LeaderContext#sendImmediately}. */
@@ -115,6 +168,7 @@ final class LeaderRuntime {
         context.setTotalSyncNanos(log.getTotalSyncNanos());
         context.setCommitLatencyNanos(
                 loop.nanoTime() - lastCommitNanos < Timing.MAX_BURST_DURATION ? commitLatencyNanos : 0);
+        context.setInputDelayNanos(Math.max(inputs.getDelayNanos(Lane.WORKER), inputs.getDelayNanos(Lane.SITE)));
         controller.endBatch(loop.nanoTime());
         long commitNanos = computeCommitNanos();
         boolean deferred = loop.nanoTime() < commitNanos;

@@ -47,6 +47,10 @@ final class LeaderTracker {
         return latestNotice.getReady();
     }
 
+    boolean extendsLeases() {
+        return latestNotice.getExtendsLeases();
+    }
+
     boolean isReconciling() {
         return latestNotice.getReconciling();
     }

@@ -23,8 +23,10 @@ import io.edgebid.core.proto.ClientReply;
 import io.edgebid.core.proto.ClientRequest;
 import io.edgebid.core.proto.CommitteeMessage;
 import io.edgebid.core.proto.Frame;
+import io.edgebid.core.proto.LeaseExtension;
 import io.edgebid.core.proto.RelayedEnvelope;
 import io.edgebid.core.proto.RequestClass;
+import io.edgebid.core.proto.SiteEnvelope;
 import io.edgebid.core.proto.SiteMessage;
 import io.edgebid.core.proto.StoredState;
 import io.edgebid.core.proto.WorkerReport;
@@ -39,6 +41,7 @@ import io.edgebid.node.platform.NodeObserver;
 import io.edgebid.node.platform.Platform;
 import io.edgebid.node.replication.ReplicatedLog;
 import io.edgebid.node.replication.SiteLog;
+import io.edgebid.node.runtime.InputScheduler.Lane;
 import io.edgebid.node.state.StatePlatform;
 import io.edgebid.node.state.StateService;
 import io.edgebid.node.storage.ExecutionFile;
@@ -248,12 +251,16 @@ public final class Node implements NodeService, PausableNode, FrameReceiver {
     @Override
     public void handleDialFailure(NodeId peer) {
         if (peer.site().equals(settings.id().site())) {
-            deliverIfLeading(controller -> controller.handleDisconnection(peer.index(), loop.nanoTime()));
+            submitInput(Lane.WORKER, controller -> controller.handleDisconnection(peer.index(), loop.nanoTime()));
         }
     }
 
     private static boolean isFromLeader(Frame frame) {
-        return frame.hasWorkerCommand() || frame.hasReply() || frame.hasLeaderNotice() || frame.hasBlobCommand();
+        return frame.hasWorkerCommand()
+                || frame.hasExtension()
+                || frame.hasReply()
+                || frame.hasLeaderNotice()
+                || frame.hasBlobCommand();
     }
 
     private static boolean startsPlacement(Frame frame) {
@@ -280,26 +287,34 @@ public final class Node implements NodeService, PausableNode, FrameReceiver {
         }
         switch (frame.getBodyCase()) {
             case ENVELOPE ->
-                deliverIfLeading(controller -> {
-                    controller.handleEnvelope(sender.site(), frame.getEnvelope(), arrivalNanos, nowNanos);
+                submitEnvelope(frame.getEnvelope(), controller -> {
+                    controller.handleEnvelope(
+                            sender.site(), frame.getEnvelope(), Math.min(arrivalNanos, nowNanos), loop.nanoTime());
                     if (!controller.isOneWay(sender.site())) {
                         uplink.recordDirectEnvelope();
                     }
                 });
             case RELAYED ->
-                deliverIfLeading(controller -> {
+                submitEnvelope(frame.getRelayed().getEnvelope(), controller -> {
                     String site = frame.getRelayed().getSite();
-                    controller.handleEnvelope(site, frame.getRelayed().getEnvelope(), nowNanos, nowNanos);
+                    controller.handleEnvelope(site, frame.getRelayed().getEnvelope(), nowNanos, loop.nanoTime());
                     if (controller.isUnanswered(site)) {
                         uplink.recordRelayedEnvelope(sender.index());
                     }
                 });
             case REQUEST ->
                 LeaderClock.findSentNanos(frame.getRequest(), incarnation, Math.min(arrivalNanos, nowNanos))
-                        .ifPresent(sentNanos -> deliverIfLeading(
+                        .ifPresent(sentNanos -> submitInput(
+                                Lane.CLIENT,
                                 controller -> controller.handleRequest(sender.index(), frame.getRequest(), sentNanos)));
-            case WORKER_REPORT -> handleWorkerReport(sender.index(), frame.getWorkerReport(), nowNanos);
+            case WORKER_REPORT -> handleWorkerReport(sender.index(), frame.getWorkerReport());
             case WORKER_COMMAND -> worker.handleCommand(frame.getWorkerCommand(), nowNanos);
+            case EXTENSION_REQUEST -> {
+                if (leadership != null) {
+                    leadership.extendLeases(sender, frame.getExtensionRequest());
+                }
+            }
+            case EXTENSION -> worker.handleExtension(frame.getExtension(), nowNanos);
             case REPLY -> forwarder.handleReply(frame.getReply(), nowNanos);
             case LEADER_NOTICE ->
                 leaders.handleNotice(
@@ -311,18 +326,20 @@ public final class Node implements NodeService, PausableNode, FrameReceiver {
             case BLOB_TRANSFER -> blobs.handleTransfer(sender, frame.getBlobTransfer());
             case BLOB_COMMAND -> blobs.handleCommand(sender, frame.getBlobCommand());
             case BLOB_REPORT ->
-                deliverIfLeading(
-                        controller -> controller.handleBlobReport(sender.index(), frame.getBlobReport(), nowNanos));
+                submitInput(
+                        Lane.WORKER,
+                        controller ->
+                                controller.handleBlobReport(sender.index(), frame.getBlobReport(), loop.nanoTime()));
             case COMMITTEE -> handleCommitteeMessage(sender, frame.getCommittee(), nowNanos);
             case REPLICATION, NODE_CALL, STATE_TRANSFER, BODY_NOT_SET -> {}
         }
     }
 
-    private void handleWorkerReport(int node, WorkerReport report, long nowNanos) {
+    private void handleWorkerReport(int node, WorkerReport report) {
         if (node != settings.id().index()) {
             slowLeaderMonitor.recordReport(node, report);
         }
-        deliverIfLeading(controller -> controller.handleWorkerReport(node, report, nowNanos));
+        submitInput(Lane.WORKER, controller -> controller.handleWorkerReport(node, report, loop.nanoTime()));
     }
 
     private void handleCommitteeMessage(NodeId sender, CommitteeMessage message, long nowNanos) {
@@ -475,7 +492,20 @@ public final class Node implements NodeService, PausableNode, FrameReceiver {
         }
     }
 
+    private void submitInput(Lane lane, Consumer<SiteController> input) {
+        if (leadership != null) {
+            leadership.submitInput(lane, input);
+        }
+    }
+
+    private void submitEnvelope(SiteEnvelope envelope, Consumer<SiteController> input) {
+        if (leadership != null) {
+            leadership.submitInput(leadership.selectLane(envelope), input);
+        }
+    }
+
     private void handleLeaderChange() {
+        requestExtension();
         worker.handleLeaderChange(loop.nanoTime());
         forwarder.handleLeaderChange(loop.nanoTime());
         if (stateService != null) {
@@ -506,6 +536,7 @@ public final class Node implements NodeService, PausableNode, FrameReceiver {
         if (!lifecycle.isStopped()) {
             voters = log.getVoters();
             worker.step(loop.nanoTime());
+            requestExtension();
             probeSilentLeader();
             slowLeaderMonitor.startSampling();
             blobs.tick();
@@ -518,11 +549,17 @@ public final class Node implements NodeService, PausableNode, FrameReceiver {
         }
     }
 
+    private void requestExtension() {
+        LeaseExtension request = leaders.extendsLeases() ? worker.createExtensionRequest(loop.nanoTime()) : null;
+        if (request != null) {
+            sendToLeader(Frame.newBuilder().setExtensionRequest(request));
+        }
+    }
+
     /** Only a worker whose lease has missed a renewal asks. */
     private void probeSilentLeader() {
         NodeId leader = leaders.getLeader();
-        long staleNanos = loop.nanoTime() + Timing.WORKER_LEASE - 2 * Timing.WORKER_HEARTBEAT_INTERVAL;
-        if (leader != null && !leader.equals(settings.id()) && worker.getLeaseExpiryNanos() < staleNanos) {
+        if (leader != null && !leader.equals(settings.id()) && worker.isRenewalOverdue(loop.nanoTime())) {
             log.probeLeader(leader.index());
         }
     }

@@ -293,6 +293,7 @@ final class FrameRules {
             "WorkerReport.executions",
             "ExecutionStatus.assignment",
             "WorkerCommand.site_leases",
+            "LeaseExtension.site_leases",
             "WorkerCommand.preparations",
             "WorkerCommand.starts",
             "WorkerCommand.stops",

@@ -105,7 +105,7 @@ enum FaultPoint {
             case REQUEST -> List.of(FORWARDED_REQUEST);
             case REPLY -> List.of(FORWARDED_REPLY);
             case LEADER_NOTICE -> List.of(LEADER_NOTICE);
-            case COMMITTEE -> List.of();
+            case COMMITTEE, EXTENSION_REQUEST, EXTENSION -> List.of();
             case BLOB_TRANSFER -> List.of(frame.getBlobTransfer().hasChunk() ? BLOB_CHUNK : BLOB_REQUEST);
             case STATE_TRANSFER -> List.of(frame.getStateTransfer().hasChunks() ? BLOB_CHUNK : BLOB_REQUEST);
             case BLOB_COMMAND -> List.of(frame.getBlobCommand().hasStore() ? BLOB_STORE : BLOB_DELETION);
