@@ -4,6 +4,7 @@ import io.edgebid.core.model.Timing;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.Deque;
 import java.util.List;
 
@@ -181,7 +182,7 @@ public final class RttEstimator {
             }
             return;
         }
-        if (rttNanos < (outliers.size() > 2 ? outliers.getLast() : median) / 2) {
+        if (rttNanos < (outliers.size() > 2 ? Collections.max(outliers) : median) / 2) {
             recoveryNanos = startNanos;
         }
         outliers.clear();
