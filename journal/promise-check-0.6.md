@@ -97,7 +97,8 @@ The exception that lets a one-task command answer `preparing` behind two other l
 
 ## Not checked
 
-- `large_states` has never run, and `power_cut` was not repeated after e0f2878b, which addresses finding 4.
+- `large_states` has never run. `power_cut` ran twice after e0f2878b, which addresses finding 4. In the first run two restarted nodes crashed, since two threads of the laboratory's link emulator shared one map.
+  The second, with that fixed, passed.
 - Sites of six voters, and so deferred followers, under random faults with the state store. Begin with `X --sites 3 --processes-per-site 7 --rate 25`, and `--faults shutdown` on a quiet host.
 - That the failover cases detect a broken protocol: they have no damages or mutations yet.
 - The gateway under more than two faults.
