@@ -61,7 +61,7 @@ public final class Evictions {
     private final Map<FailureKey, Failure> failures = new LinkedHashMap<>();
 
     /**
-     * How many evictions may be open. It doubles in each round that succeeds and falls with each refusal, so that a site
+     * How many evictions may be open. It triples in each round that succeeds and falls with each refusal, so that a site
      * sheds quickly into free room, and troubles a full city little (journal/automatic-move-rate.md).
      */
     private int backgroundWindow = WorkLimits.MIN_BACKGROUND_MOVE_COUNT;
@@ -103,7 +103,7 @@ public final class Evictions {
                     new Notice(nowNanos + notice.getRemainingNanos(), nowNanos, sheddingNanos));
             if (open != null) {
                 failures.remove(new FailureKey(reservation.getHoldId(), open.cause()));
-                resizeWindow(1);
+                growWindow(1);
             }
         }
     }
@@ -119,7 +119,7 @@ public final class Evictions {
         failures.keySet().removeIf(key -> reservations.findByHoldId(key.holdId()) == null);
         int openCount = openByHoldId.size();
         openByHoldId.keySet().removeIf(holdId -> reservations.findByHoldId(holdId) == null);
-        resizeWindow(openCount - openByHoldId.size());
+        growWindow(openCount - openByHoldId.size());
         new LinkedHashMap<>(openByHoldId).forEach((holdId, open) -> {
             if (isOverdue(open) && !isLeaving(requireNonNull(reservations.findByHoldId(holdId)))) {
                 recordFailure(holdId, RefusalReason.REFUSAL_REASON_SITE_UNREACHABLE);
@@ -196,6 +196,11 @@ public final class Evictions {
         return openByHoldId.size() - overdueCount < backgroundWindow;
     }
 
+    /** Returns whether the latest evictions have mostly found a winner. */
+    boolean areSucceeding() {
+        return backgroundWindow > WorkLimits.MIN_BACKGROUND_MOVE_COUNT;
+    }
+
     /** Returns why the latest eviction of the task for this cause failed, or null if none did. */
     @Nullable
     RefusalReason findFailure(Reservation reservation, MoveCause cause) {
@@ -243,6 +248,10 @@ public final class Evictions {
 
     long getDefaultCutoverNanos(MoveCause cause) {
         return context.getNowNanos() + Cutovers.getDefaultMaxPreparation(cause);
+    }
+
+    private void growWindow(int successCount) {
+        resizeWindow(2 * successCount);
     }
 
     private void resizeWindow(int change) {

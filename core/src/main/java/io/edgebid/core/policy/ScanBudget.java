@@ -18,6 +18,13 @@ final class ScanBudget {
         return tryScanRows(context.getLedger().getReservations().getRowCount(), context.getNowNanos());
     }
 
+    /** The same for a scan that also sorts the rows, where two comparisons cost about as much as a row's scan. */
+    boolean tryRankReservations(LeaderContext context) {
+        int rowCount = context.getLedger().getReservations().getRowCount();
+        int comparisonCount = rowCount * (Integer.SIZE - Integer.numberOfLeadingZeros(rowCount));
+        return tryScanRows(rowCount + comparisonCount / 2, context.getNowNanos());
+    }
+
     /** Returns whether the scan may run now, and if so counts it. */
     boolean tryScanRows(int rowCount, long nowNanos) {
         if (nowNanos < bucket.getNextNanos()) {

@@ -15,10 +15,12 @@ import io.edgebid.core.proto.MoveCause;
 import io.edgebid.core.proto.Reservation;
 import io.edgebid.core.proto.ReservationState;
 import io.edgebid.core.proto.TaskRecord;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.Queue;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Stream;
@@ -34,6 +36,10 @@ public final class Shedder {
     private final ReservationTable reservations;
     private final Set<String> chosenTaskIds = new HashSet<>();
     private final ScanBudget scanBudget = new ScanBudget();
+    /** The hold ids that the latest plan has chosen, and for which the window had no room. */
+    private final Queue<Long> plannedEvictions = new ArrayDeque<>();
+
+    private DuplicateUsage plannedDuplicates = new DuplicateUsage(List.of(), Resources.ZERO);
 
     public Shedder(
             LeaderContext context,
@@ -80,9 +86,18 @@ public final class Shedder {
         // A draining site has no usable capacity, and the drain moves everything anyway.
         boolean mayBeAboveHigh = !computeExcess(highWatermark).isZero()
                 && !context.getLedger().getCapacity().getDrainState().getSite();
-        if ((!mayBeAboveHigh && !capacity.isOverloaded()) || !scanBudget.tryScanReservations(context)) {
-            return;
+        if (!mayBeAboveHigh && !capacity.isOverloaded()) {
+            plannedEvictions.clear();
+        } else if ((plannedEvictions.isEmpty() || !evictions.areSucceeding()) && scanBudget.tryRankReservations(context)) {
+            plannedEvictions.clear();
+            planEvictions(mayBeAboveHigh, afterEach);
+        } else if (!plannedEvictions.isEmpty()) {
+            continuePlan(afterEach);
         }
+    }
+
+    private void planEvictions(boolean mayBeAboveHigh, Runnable afterEach) {
+        Double highWatermark = context.getSite().policy().highWatermark();
         Load load = measureLoad();
         boolean aboveHigh = mayBeAboveHigh && !computeExcess(highWatermark).fitsIn(load.duplicates.total());
         if (!aboveHigh && !capacity.isOverloaded()) {
@@ -103,6 +118,27 @@ public final class Shedder {
                 aboveHigh || !chosen.isEmpty() || !load.sumLeaving().isZero());
         for (Reservation reservation : chosen) {
             if (evictions.canStartBackground()) {
+                evictions.evict(reservation, MoveCause.MOVE_CAUSE_WATERMARK, load.cutoverNanos);
+                afterEach.run();
+            } else {
+                plannedEvictions.add(reservation.getHoldId());
+            }
+        }
+        plannedDuplicates = load.duplicates;
+    }
+
+    /** A plan can take a large site longer than a tick, so it starts the rest of the latest one, as far as that is still needed. */
+    private void continuePlan(Runnable afterEach) {
+        List<Reservation> sources = plannedDuplicates.sources().stream()
+                .flatMap(source -> Stream.ofNullable(reservations.findByHoldId(source.getHoldId())))
+                .toList();
+        Load load = new Load(new DuplicateUsage(sources, plannedDuplicates.total()));
+        Resources excess = load.computeRemainingExcess();
+        while (!plannedEvictions.isEmpty() && !excess.isZero() && evictions.canStartBackground()) {
+            Reservation reservation = reservations.findByHoldId(plannedEvictions.remove());
+            if (reservation != null
+                    && evictions.isEvictable(reservation, MoveCause.MOVE_CAUSE_WATERMARK, load.cutoverNanos)) {
+                excess = excess.getExcessOver(FreedResources.estimateShare(context, reservation));
                 evictions.evict(reservation, MoveCause.MOVE_CAUSE_WATERMARK, load.cutoverNanos);
                 afterEach.run();
             }

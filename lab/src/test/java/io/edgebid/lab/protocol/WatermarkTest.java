@@ -67,7 +67,7 @@ class WatermarkTest extends AbstractProtocolTest {
 
     @Test
     void shedsAThousandTasksInAFewRounds() {
-        overloadLargeOrigin();
+        overloadLargeOrigin(3);
 
         city.advanceMillis(1500);
 
@@ -75,8 +75,17 @@ class WatermarkTest extends AbstractProtocolTest {
     }
 
     @Test
+    void shedsThousandsOfTasksThatItCannotRankAtEveryTick() {
+        overloadLargeOrigin(10);
+
+        city.advanceMillis(1500);
+
+        assertThat(city.getSite(ORIGIN).getCommitted().getAcceleratorSlots()).isEqualTo(500);
+    }
+
+    @Test
     void opensFewEvictionsWhileNoneSucceeds() {
-        overloadLargeOrigin();
+        overloadLargeOrigin(3);
         CityFixture.FrameCapture announcements = city.interceptFrames(hasMessage(SiteMessage::hasAnnouncement));
 
         city.advanceMillis(1000);
@@ -89,13 +98,13 @@ class WatermarkTest extends AbstractProtocolTest {
         announcements.stopCapture();
     }
 
-    private void overloadLargeOrigin() {
+    private void overloadLargeOrigin(int machineCount) {
         city = CityFixture.builder()
-                .addSite(CitySite.of(ORIGIN, null, 1000, List.of(new MachineGroup(3, 500, 16_384)))
+                .addSite(CitySite.of(ORIGIN, null, 1000, List.of(new MachineGroup(machineCount, 500, 16_384)))
                         .withPolicy(new SitePolicy(0.8, 0.1, null, null, null, null, 0.0)))
-                .addSite(HOST, 3, 1000)
+                .addSite(HOST, machineCount, 1000)
                 .startCity();
-        awaitAnswers(createIds(TASK, 1200).stream()
+        awaitAnswers(createIds(TASK, 400 * machineCount).stream()
                         .map(id -> city.startSubmit(
                                 ORIGIN, createTask(id).setMemoryMib(0).setUplinkMbps(0)))
                         .toList())
