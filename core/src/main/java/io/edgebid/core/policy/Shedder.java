@@ -88,7 +88,8 @@ public final class Shedder {
                 && !context.getLedger().getCapacity().getDrainState().getSite();
         if (!mayBeAboveHigh && !capacity.isOverloaded()) {
             plannedEvictions.clear();
-        } else if ((plannedEvictions.isEmpty() || !evictions.areSucceeding()) && scanBudget.tryRankReservations(context)) {
+        } else if ((plannedEvictions.isEmpty() || !evictions.areSucceeding())
+                && scanBudget.tryRankReservations(context)) {
             plannedEvictions.clear();
             planEvictions(mayBeAboveHigh, afterEach);
         } else if (!plannedEvictions.isEmpty()) {

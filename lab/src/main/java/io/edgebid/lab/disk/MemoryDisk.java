@@ -135,8 +135,8 @@ public final class MemoryDisk implements Disk {
         return "memory";
     }
 
-    /** What a write or truncation replaced. */
-    private record Change(int previousSize, int offset, ByteBuffer previousData) {}
+    /** What a write or truncation replaced. A state store keeps megabytes of these, so they are stored sparsely too. */
+    private record Change(int previousSize, int offset, PagedBytes previousData) {}
 
     private static final class Inode {
         private final List<Change> undoLog = new ArrayList<>();
@@ -147,7 +147,7 @@ public final class MemoryDisk implements Disk {
         }
 
         void beginChange(int offset, int length) {
-            undoLog.add(new Change(content.getSize(), offset, ByteBuffer.wrap(content.copyBytes(offset, length))));
+            undoLog.add(new Change(content.getSize(), offset, new PagedBytes(content.copyBytes(offset, length))));
         }
 
         /** Appended bytes replace zeros, which they are if only a later range makes the file's size durable. */
@@ -156,11 +156,12 @@ public final class MemoryDisk implements Disk {
             undoLog.add(new Change(
                     content.getSize(),
                     offset,
-                    ByteBuffer.wrap(previous.length == length ? previous : Arrays.copyOf(previous, length))));
+                    new PagedBytes(previous.length == length ? previous : Arrays.copyOf(previous, length))));
         }
 
         void revertChange(Change change) {
-            content.writeBytes(change.offset(), change.previousData());
+            content.writeBytes(
+                    change.offset(), ByteBuffer.wrap(change.previousData().toByteArray()));
             content.setSize(change.previousSize());
         }
 
@@ -173,15 +174,15 @@ public final class MemoryDisk implements Disk {
             List<Change> kept = new ArrayList<>();
             for (Change change : undoLog) {
                 int size = Math.max(change.previousSize(), end);
-                ByteBuffer data = change.previousData();
-                int headLength = Math.clamp(offset - change.offset(), 0, data.remaining());
-                int tailStart = Math.clamp(end - change.offset(), 0, data.remaining());
+                PagedBytes data = change.previousData();
+                int headLength = Math.clamp(offset - change.offset(), 0, data.getSize());
+                int tailStart = Math.clamp(end - change.offset(), 0, data.getSize());
                 if (headLength > 0) {
-                    kept.add(new Change(size, change.offset(), data.slice(0, headLength)));
+                    kept.add(new Change(size, change.offset(), data.getRange(0, headLength)));
                 }
-                if (tailStart < data.remaining()) {
+                if (tailStart < data.getSize()) {
                     kept.add(new Change(
-                            size, change.offset() + tailStart, data.slice(tailStart, data.remaining() - tailStart)));
+                            size, change.offset() + tailStart, data.getRange(tailStart, data.getSize() - tailStart)));
                 }
             }
             undoLog.clear();

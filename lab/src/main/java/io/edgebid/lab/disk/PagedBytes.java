@@ -63,6 +63,11 @@ final class PagedBytes {
         return bytes;
     }
 
+    /** Returns this object if the range is all of it, so the caller must not write to either. */
+    PagedBytes getRange(int offset, int length) {
+        return length == size ? this : new PagedBytes(copyBytes(offset, length));
+    }
+
     byte[] toByteArray() {
         return copyBytes(0, size);
     }
