@@ -84,9 +84,6 @@ public final class BlobReplicator {
     private final List<Output.NodeFrame> frames = new ArrayList<>();
     private final Set<Integer> slowDiskNodes = new HashSet<>();
 
-    /** The blobs that this leader has had stored on every voter that was running. */
-    private final Set<BlobReference> completeBlobs = new HashSet<>();
-
     private boolean startDue;
 
     public BlobReplicator(LeaderContext context, Quorum quorum, WorkerLeases workers, PeerTable peers) {
@@ -106,11 +103,6 @@ public final class BlobReplicator {
             (key.urgent() ? urgentRequests : periodicRequests).put(key, request);
             startDue = true;
         }
-    }
-
-    /** Returns whether every running voter is known to have a blob that a row names, or that has just been stored. */
-    boolean isOnAllVoters(BlobReference blob) {
-        return completeBlobs.contains(blob);
     }
 
     void setDiskSlow(int node, boolean slow) {
@@ -152,7 +144,6 @@ public final class BlobReplicator {
 
     /** Repeats lost commands and ends the waits for a last voter. Runs {@code afterEach} after each copy. */
     public void tick(Runnable afterEach) {
-        completeBlobs.retainAll(context.getLedger().viewBlobs());
         if (copies.isEmpty()) {
             return;
         }
@@ -257,9 +248,6 @@ public final class BlobReplicator {
             return false;
         }
         removeCopy(key);
-        if (voters.stream().filter(workers::isReporting).allMatch(copy.holders::contains)) {
-            completeBlobs.add(copy.request.blob());
-        }
         copy.request.onStored().run();
         return true;
     }

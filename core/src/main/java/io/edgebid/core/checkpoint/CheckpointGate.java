@@ -31,7 +31,6 @@ public final class CheckpointGate {
     private final LeaderContext context;
     private final PeerTable peers;
     private final BlobReplicator replicator;
-    private final FallbackStates fallbacks;
     private final StoreDelays storeDelays = new StoreDelays();
     private final ExecutionSupervisor supervisor;
     private final Host host;
@@ -42,14 +41,12 @@ public final class CheckpointGate {
             LeaderContext context,
             PeerTable peers,
             BlobReplicator replicator,
-            FallbackStates fallbacks,
             ExecutionSupervisor supervisor,
             Host host,
             Origin origin) {
         this.context = context;
         this.peers = peers;
         this.replicator = replicator;
-        this.fallbacks = fallbacks;
         this.supervisor = supervisor;
         this.host = host;
         this.origin = origin;
@@ -112,10 +109,7 @@ public final class CheckpointGate {
                     () -> {
                         delays.recordCopy(reported, reportNanos);
                         origin.getStateFetches().recordArrival(reported);
-                        fallbacks.replaceRemoteState(
-                                attempt.getTaskId(),
-                                reported.getCheckpoint(),
-                                () -> origin.handleStatus(site, reported, /* stale= */ true));
+                        origin.handleStatus(site, reported, /* stale= */ true);
                     });
         }
         if (needed && (stopped || !current)) {
@@ -196,10 +190,7 @@ public final class CheckpointGate {
                     new Source(context.getSiteId(), List.of(node)),
                     () -> {
                         storeDelays.recordStored(status.getExecutionId(), reportNanos);
-                        fallbacks.replaceLocalState(
-                                reservation.getHoldId(),
-                                checkpoint,
-                                () -> supervisor.handleStoredStatus(status, running));
+                        supervisor.handleStoredStatus(status, running);
                     });
             if (!running) {
                 // The worker must stay until its blob is stored, and then says so again.

@@ -55,7 +55,7 @@ public final class LostBlobs {
         List.copyOf(context.getLedger().getTasks().viewAll()).stream()
                 .filter(task -> task.getFallbackCheckpoint().getBlob().equals(blob))
                 .forEach(task -> {
-                    origin.getResults().saveFallback(task, null);
+                    origin.getResults().removeFallback(task);
                     context.endTransaction();
                 });
         List.copyOf(context.getLedger().getTasks().viewAll()).stream()

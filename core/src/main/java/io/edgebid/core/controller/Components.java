@@ -4,7 +4,6 @@ import io.edgebid.core.cache.CachePlanner;
 import io.edgebid.core.cache.ModelTable;
 import io.edgebid.core.checkpoint.BlobReplicator;
 import io.edgebid.core.checkpoint.CheckpointGate;
-import io.edgebid.core.checkpoint.FallbackStates;
 import io.edgebid.core.checkpoint.LostBlobs;
 import io.edgebid.core.checkpoint.StateAuditor;
 import io.edgebid.core.checkpoint.StatusRelay;
@@ -75,7 +74,6 @@ final class Components {
     final EventQueries eventQueries;
     final Origin origin;
     final BlobReplicator blobs;
-    final FallbackStates fallbacks;
     final CheckpointGate checkpoints;
     final LostBlobs lostBlobs;
     final StateAuditor stateAuditor;
@@ -126,8 +124,8 @@ final class Components {
         eventQueries = new EventQueries(context, eventWriter, requests);
         origin = new Origin(context, peers, grantor, workers, manager, capacity, requests, events);
         blobs = new BlobReplicator(context, quorum, workers, peers);
-        fallbacks = new FallbackStates(context, quorum, workers, blobs, origin);
-        checkpoints = new CheckpointGate(context, peers, blobs, fallbacks, supervisor, host, origin);
+        workers.getCommands().setStateStoreCheck(() -> workers.hasStateStores() && peers.hasStateStores());
+        checkpoints = new CheckpointGate(context, peers, blobs, supervisor, host, origin);
         statusRelay = new StatusRelay(context, peers, blobs, origin, supervisor.getStateSender());
         lostBlobs = new LostBlobs(context, quorum, workers, supervisor, origin, statusRelay);
         stateAuditor = new StateAuditor(context, workers.getCommands());

@@ -236,7 +236,6 @@ public final class SiteController implements OriginController {
             switch (report.getBodyCase()) {
                 case STORE_RESULT -> {
                     components.blobs.handleResult(node, report.getStoreResult());
-                    components.fallbacks.handleResult(node, report.getStoreResult());
                 }
                 case DELETION_REQUEST ->
                     components.blobs.handleDeletionRequest(
@@ -401,7 +400,6 @@ public final class SiteController implements OriginController {
         components.supervisor.tick();
         dispatcher.endTransaction();
         components.blobs.tick(dispatcher::endTransaction);
-        components.fallbacks.tick();
         components.statusRelay.tick();
         components.grantor.tick(components.origin);
         components

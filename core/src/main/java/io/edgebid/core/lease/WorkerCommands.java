@@ -1,5 +1,6 @@
 package io.edgebid.core.lease;
 
+import java.util.function.BooleanSupplier;
 import static java.util.Objects.requireNonNull;
 
 import io.edgebid.core.leader.LeaderContext;
@@ -42,6 +43,7 @@ public final class WorkerCommands {
     private final Map<WorkerSession, WorkerCommand.Builder> immediateCommands = new LinkedHashMap<>();
     private Set<Integer> assignedMachines = new LinkedHashSet<>();
     private long sequenceNumber;
+    private BooleanSupplier hasStateStores = () -> false;
 
     WorkerCommands(
             LeaderContext context,
@@ -52,6 +54,11 @@ public final class WorkerCommands {
         this.siteLeases = siteLeases;
         this.sessionsByNode = sessionsByNode;
         this.sessionsByMachine = sessionsByMachine;
+    }
+
+    /** {@code check} says whether this site and its neighbors have no node of release 0.5.0. */
+    public void setStateStoreCheck(BooleanSupplier check) {
+        hasStateStores = check;
     }
 
     /** The caller repeats this until the worker reports the execution. */
@@ -217,7 +224,8 @@ public final class WorkerCommands {
         command.setLeaseStartNanos(session.reportSentNanos)
                 .setDigestMatched(session.digestMatched)
                 .setEvacuationContinues(session.awaitsEvacuation())
-                .setBlobsAccepted(true);
+                .setBlobsAccepted(true)
+                .setStateStore(hasStateStores.getAsBoolean());
         for (LeaseId lease : session.siteLeases) {
             long durationNanos = Timing.subtractDrift(siteLeases.getExpiryNanos(lease) - session.reportReceiptNanos);
             if (durationNanos > 0) {

@@ -36,12 +36,9 @@ public final class ResultRecorder {
                 : Checkpoints.hasNewerLateState(reported, task.getCheckpoint()) && !hasRestarted(task, reported);
     }
 
-    /** Stores or, if {@code fallback} is null, removes the state from which the task continues if its current one is lost. */
-    public void saveFallback(TaskRecord task, @Nullable Checkpoint fallback) {
-        writer.saveTask(
-                fallback == null
-                        ? task.toBuilder().clearFallbackCheckpoint()
-                        : task.toBuilder().setFallbackCheckpoint(fallback));
+    /** A leader of release 0.5.0 may have left a fallback: an earlier blob, for a voter whose disk was slow. */
+    public void removeFallback(TaskRecord task) {
+        writer.saveTask(task.toBuilder().clearFallbackCheckpoint());
     }
 
     /** Makes the task's fallback its stored state, unless it has a newer one. */

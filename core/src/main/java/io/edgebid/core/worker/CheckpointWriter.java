@@ -21,6 +21,8 @@ final class CheckpointWriter {
     private static final long LARGE_STATE_INTERVAL = Timing.fromMillis(3500);
 
     private final BlobStore blobs;
+    private final @Nullable TaskStateStore states;
+    private final Assignment assignment;
     private final RunningTime runningTime;
     private final LongConsumer onWritten;
     private @Nullable StateSaver saver;
@@ -34,6 +36,7 @@ final class CheckpointWriter {
     private @Nullable StoredState reportedPointer;
 
     private boolean inlineStateUnreported;
+    private boolean storeFailed;
     private boolean writingBlob;
     /** A status waits for the saver. Otherwise its result leaves with the next heartbeat. */
     private boolean awaited;
@@ -56,14 +59,20 @@ final class CheckpointWriter {
         this.blobs = blobs;
         this.runningTime = runningTime;
         this.onWritten = onWritten;
+        this.states = states;
+        this.assignment = assignment;
         if (states != null && assignment.getStateStore()) {
-            saver = new StateSaver(states, assignment, runningTime, nowNanos -> {
-                if (awaited) {
-                    awaited = false;
-                    onWritten.accept(nowNanos);
-                }
-            });
+            saver = createSaver(states);
         }
+    }
+
+    private StateSaver createSaver(TaskStateStore store) {
+        return new StateSaver(store, assignment, runningTime, nowNanos -> {
+            if (awaited) {
+                awaited = false;
+                onWritten.accept(nowNanos);
+            }
+        });
     }
 
     /** Replaces a state that cannot be stored with an error that says why. */
@@ -106,7 +115,23 @@ final class CheckpointWriter {
                 ? nowNanos - writeNanos >= LARGE_STATE_INTERVAL
                 : nowNanos - inlineNanos >= Math.min(LARGE_STATE_INTERVAL, executionCount * Timing.TICK_INTERVAL);
         if (due) {
+            enterStoreIfPossible(state);
             var _ = writeState(state, nowNanos);
+        }
+    }
+
+    /** Ends the blob route of a task that started during an upgrade, so that its first move need not take it. */
+    private void enterStoreIfPossible(ByteString state) {
+        if (saver == null
+                && !storeFailed
+                && !writingBlob
+                && !awaited
+                && requiresStore(state)
+                && states != null
+                && states.acceptsRunningTask(assignment)) {
+            saver = createSaver(states);
+            blob = null;
+            takenState = ByteString.EMPTY;
         }
     }
 
@@ -204,6 +229,7 @@ final class CheckpointWriter {
         if (saver != null && !state.isEmpty() && saver.isFailing(nowNanos)) {
             saver.end();
             saver = null;
+            storeFailed = true;
             takenState = ByteString.EMPTY;
         }
         if (saver != null && requiresStore(state)) {

@@ -44,6 +44,7 @@ public final class TaskStateStore {
     private final Set<StateKey> orphanedKeys = new HashSet<>();
 
     private ReplicaSelector selector;
+    private boolean upgradeComplete;
 
     /** {@code secrets} must be unpredictable. {@code selectors} gives the current choice of replicas. */
     public TaskStateStore(
@@ -112,7 +113,13 @@ public final class TaskStateStore {
         }
     }
 
+    /** Returns whether a task that started during an upgrade may now enter the store. A guest does so at its next move. */
+    boolean acceptsRunningTask(Assignment assignment) {
+        return upgradeComplete && assignment.getOrigin().equals(selector.self().site());
+    }
+
     void handleCommand(WorkerCommand command) {
+        upgradeComplete |= command.getStateStore();
         for (SiteLeaseDuration grant : command.getSiteLeasesList()) {
             String origin = grant.getLease().getOrigin();
             if (!listWitnesses(origin).equals(grant.getWitnessesList())) {

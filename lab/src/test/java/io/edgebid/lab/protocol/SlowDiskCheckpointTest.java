@@ -158,15 +158,6 @@ class SlowDiskCheckpointTest extends AbstractCheckpointTest {
     }
 
     @Test
-    @BlobRoute
-    void snapshotOfARunningVoterWithASlowDiskHasEveryState() throws IOException {
-        List<String> taskIds = assertCompleteBackup(_ -> {});
-
-        assertThat(taskIds).anyMatch(this::hasReportedLoss);
-        taskIds.stream().filter(id -> !hasReportedLoss(id)).forEach(this::assertAtMostTenSecondsLost);
-    }
-
-    @Test
     void snapshotOfARunningVoterWithASlowDiskHasStatesFromAfterItBecameSlow() throws IOException {
         for (String id : assertCompleteBackup(_ -> city.advanceMillis(270_000))) {
             List<RecordedExecution> executions = states.listExecutions(id);
@@ -190,43 +181,6 @@ class SlowDiskCheckpointTest extends AbstractCheckpointTest {
         assertCompleteRestore(slow, taskIds);
     }
 
-    /** The removal, an optional step of a restore, makes the host drop its own copies. */
-    @Test
-    @BlobRoute
-    void snapshotOfARunningVoterWithASlowDiskHasTheStatesOfTasksAtAnotherSite() throws IOException {
-        startCity(CityFixture.builder().addSite(ORIGIN, 3, 12).addSite(HOST, 3, 12));
-        SimulatedNode slow = findFollower();
-        List<String> taskIds = submitTasks(12, slow);
-        taskIds.forEach(id -> assertPlaced(city.offloadTask(ORIGIN, id), HOST));
-        city.advanceMillis(12_000);
-        city.delaySyncs(slow, 1500);
-        city.advanceMillis(30_000);
-        slow.backUpDisk();
-        city.listNodes(ORIGIN).forEach(SimulatedNode::cutPower);
-        city.advanceMillis(8000);
-        city.callSite(HOST, ClientRequest.newBuilder().setRemoveSiteId(ORIGIN));
-        city.advanceMillis(10_000);
-
-        assertRestoredStates(slow, taskIds, 3);
-    }
-
-    @Test
-    @BlobRoute
-    void earlierStatesAreDeletedOnceTheSlowDiskHasRecovered() {
-        startCity(CityFixture.builder().addSite(ORIGIN, 3, 12));
-        SimulatedNode slow = findFollower();
-        submitTasks(12, slow);
-        city.delaySyncs(slow, 1500);
-        city.advanceMillis(30_000);
-        city.delaySyncs(slow, 1);
-        city.advanceMillis(15_000);
-
-        freezeState();
-
-        assertThat(city.listNodes(ORIGIN))
-                .allSatisfy(node -> assertThat(listBlobFiles(node)).hasSize(12));
-    }
-
     private List<String> assertCompleteBackup(Consumer<SimulatedNode> prepareBackup) throws IOException {
         startCity(CityFixture.builder().addSite(ORIGIN, 3, 12));
         SimulatedNode slow = findFollower();
@@ -242,10 +196,6 @@ class SlowDiskCheckpointTest extends AbstractCheckpointTest {
         slow.backUpDisk();
         city.listNodes(ORIGIN).forEach(SimulatedNode::cutPower);
 
-        assertRestoredStates(slow, taskIds, 2);
-    }
-
-    private void assertRestoredStates(SimulatedNode slow, List<String> taskIds, int executionCount) throws IOException {
         city.delaySyncs(slow, 1);
         slow.restoreBackup();
         city.listNodes(ORIGIN).stream()
@@ -253,7 +203,7 @@ class SlowDiskCheckpointTest extends AbstractCheckpointTest {
                 .forEach(node -> node.restart(DiskState.EMPTY));
 
         city.runUntil(
-                () -> taskIds.stream().allMatch(id -> states.listExecutions(id).size() >= executionCount), 90_000);
+                () -> taskIds.stream().allMatch(id -> states.listExecutions(id).size() >= 2), 90_000);
         assertThat(taskIds)
                 .allSatisfy(id -> assertThat(states.listExecutions(id)
                                 .getLast()

@@ -357,9 +357,12 @@ class StoredStateTest extends AbstractCheckpointTest {
         city.getNode(HOST, WORKER).setStateStoreEnabled(true);
         city.getNode(HOST, WORKER).restart(DiskState.INTACT);
         city.advanceMillis(30_000);
+        assertThat(listReplicas()).hasSize(2);
+        FrameCapture blobs = city.recordFrames(sent -> sent.frame().hasBlobTransfer());
         awaitMove(city.offloadTask(ORIGIN, TASK), HOST);
         city.advanceMillis(6000);
 
+        assertThat(blobs.listFrames()).isEmpty();
         assertThat(measureStoreBytes(city.getNode(HOST, WORKER))).isPositive();
         assertNoStateLost(TASK);
     }
