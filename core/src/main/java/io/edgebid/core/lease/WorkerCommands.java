@@ -1,6 +1,5 @@
 package io.edgebid.core.lease;
 
-import java.util.function.BooleanSupplier;
 import static java.util.Objects.requireNonNull;
 
 import io.edgebid.core.leader.LeaderContext;
@@ -27,6 +26,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.IntFunction;
 
 /** The ordered commands in which a leader sends its workers their instructions and their leases. */
@@ -225,7 +225,9 @@ public final class WorkerCommands {
                 .setDigestMatched(session.digestMatched)
                 .setEvacuationContinues(session.awaitsEvacuation())
                 .setBlobsAccepted(true)
-                .setStateStore(hasStateStores.getAsBoolean());
+                // A new leader takes a site that it has not heard yet for upgraded.
+                .setStateStore(
+                        context.getAge(context.getStartNanos()) > Timing.LINK_TIMEOUT && hasStateStores.getAsBoolean());
         for (LeaseId lease : session.siteLeases) {
             long durationNanos = Timing.subtractDrift(siteLeases.getExpiryNanos(lease) - session.reportReceiptNanos);
             if (durationNanos > 0) {

@@ -22,7 +22,7 @@ public final class CongestionWindow<P> {
     /** The window after an idle period, in frames. It leaves at once, so the narrowest link must queue it. */
     private static final int INITIAL_FRAME_COUNT = 3;
 
-    /** After an idle period, the window quadruples in each round trip that meets no queue. */
+    /** After an idle period, the window quadruples in each round trip that meets no queue, if a task waits for it. */
     private static final int IDLE_LINK_GAIN = 3;
 
     /** Fills 10 Gbit/s over 13 ms, and is below what a connection buffers. */
@@ -206,8 +206,9 @@ public final class CongestionWindow<P> {
                     path.baseRttNanos + Math.max(TARGET_DELAY, path.baseRttNanos >> 2) / urgency.delayDivisor;
             double gain = (double) targetRttNanos / Math.max(1, filteredRttNanos) - 1;
             path.delayedNanos = gain < 0 ? Math.min(path.delayedNanos, nowNanos) : Long.MAX_VALUE;
-            // A pause of either machine delays the frames that were in flight. Only a queue delays the later ones too.
-            if (gain >= 0 || sentNanos >= path.delayedNanos) {
+            // A pause of either machine delays the frames that were in flight. Only a queue delays the later ones too,
+            // but a window that has been doubling since it was idle would overfill the link meanwhile.
+            if (gain >= 0 || slowStartLimitBytes == MAX_BYTES || sentNanos >= path.delayedNanos) {
                 congestionNanos = gain < 0 ? nowNanos : congestionNanos;
                 adjustWindow(urgency, gain, acknowledgedBytes, limitedBytes, queueEmpty);
             }
@@ -222,9 +223,10 @@ public final class CongestionWindow<P> {
             slowStartLimitBytes = 0;
             congested = true;
         } else if (windowBytes < slowStartLimitBytes) {
-            // After an idle period each round trip may lie in a task's gap. After a probe, other senders share the
-            // link.
-            gain = queueEmpty && slowStartLimitBytes == MAX_BYTES ? IDLE_LINK_GAIN : 1;
+            // Each round trip may lie in a task's gap. Other growth that fast would overfill the queue in which bids
+            // wait.
+            boolean awaited = slowStartLimitBytes == MAX_BYTES && urgency != Urgency.BACKGROUND;
+            gain = !queueEmpty ? Math.min(gain, 1) : awaited ? IDLE_LINK_GAIN : 1;
         } else if (queueEmpty && windowBytes < peakBytes / 2 / 2) {
             // What shrank the window has left no queue, so it was a pause of either process.
             gain = 1;

@@ -119,7 +119,7 @@ public final class TaskStateStore {
     }
 
     void handleCommand(WorkerCommand command) {
-        upgradeComplete |= command.getStateStore();
+        upgradeComplete = command.getWorkerLeaseNanos() > 0 ? command.getStateStore() : upgradeComplete;
         for (SiteLeaseDuration grant : command.getSiteLeasesList()) {
             String origin = grant.getLease().getOrigin();
             if (!listWitnesses(origin).equals(grant.getWitnessesList())) {

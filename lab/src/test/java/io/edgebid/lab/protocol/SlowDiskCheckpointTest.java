@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.edgebid.core.model.NodeId;
 import io.edgebid.core.model.Timing;
 import io.edgebid.core.proto.BlobReport;
-import io.edgebid.core.proto.ClientRequest;
 import io.edgebid.core.proto.EventKind;
 import io.edgebid.core.proto.Frame;
 import io.edgebid.core.proto.StoreBlobResult;

@@ -130,7 +130,7 @@ class StateCrashTest {
         plans.put(sourceReplica, () -> {});
         plans.put(winnerReplica, () -> {});
         plans.values().forEach(Runnable::run);
-        task = TestExecution.start(city, source, KEY, 40 * CHUNK_BYTES + 3);
+        task = TestExecution.start(city, source, KEY, 100 * CHUNK_BYTES + 3);
     }
 
     /** Whatever the node has told its worker or another node to be durable must still be there. */

@@ -33,8 +33,8 @@ final class UploadScheduler {
     /** Each sender keeps about this much in a congested link's queue. */
     static final int UPLINK_FRAME_BYTES = 2 * ChunkFormat.NOMINAL_CHUNK_BYTES;
 
-    /** A quarter of a millisecond at 1 Gbit/s. A delay within a site is mostly a busy processor's, which smaller frames would only load more. */
-    static final int LOCAL_FRAME_BYTES = 8 * ChunkFormat.NOMINAL_CHUNK_BYTES;
+    /** A millisecond at 1 Gbit/s. A delay within a site is mostly a busy processor's, which smaller frames would only load more. */
+    static final int LOCAL_FRAME_BYTES = ChunkBatch.CAPACITY * ChunkFormat.NOMINAL_CHUNK_BYTES;
 
     /** A task that is slower to stop loses its reservation, so that it does not keep the link idle. */
     private static final long RESERVATION_TIMEOUT = Timing.fromMillis(200);

@@ -2,8 +2,11 @@ package io.edgebid.node.transport;
 
 import static io.edgebid.core.model.FrameLimits.MAX_FRAME_BYTES;
 
+import com.google.protobuf.ByteString;
+import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.CodedOutputStream;
-import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.UnsafeByteOperations;
+import com.google.protobuf.WireFormat;
 import io.edgebid.core.proto.Frame;
 import io.netty.handler.codec.CorruptedFrameException;
 import java.io.IOException;
@@ -69,7 +72,7 @@ final class FrameCodec {
             if (!fillBuffer(body, input)) {
                 break;
             }
-            Frame frame = parseFrame(body.flip());
+            Frame frame = parseFrame(UnsafeByteOperations.unsafeWrap(body.flip()));
             body = null;
             header.clear();
             if (frame.getBodyCase() != Frame.BodyCase.BODY_NOT_SET) {
@@ -96,10 +99,15 @@ final class FrameCodec {
         return ByteBuffer.allocate((int) length);
     }
 
-    private static Frame parseFrame(ByteBuffer bytes) {
+    private static Frame parseFrame(ByteString bytes) {
         try {
-            return Frame.parseFrom(bytes);
-        } catch (InvalidProtocolBufferException e) {
+            CodedInputStream input = bytes.newCodedInput();
+            // Chunks of state are written and dropped at once. Any other bytes may be kept, and would keep their whole
+            // frame.
+            input.enableAliasing(
+                    WireFormat.getTagFieldNumber(bytes.newCodedInput().readTag()) == Frame.STATE_TRANSFER_FIELD_NUMBER);
+            return Frame.parseFrom(input);
+        } catch (IOException e) {
             throw new CorruptedFrameException("malformed frame: " + e.getMessage());
         }
     }

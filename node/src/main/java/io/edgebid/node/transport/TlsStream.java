@@ -23,6 +23,7 @@ final class TlsStream {
     /** Above what either provider requires for one record. */
     private static final int RECORD_BUFFER_BYTES = 20 << 10;
 
+    private static final int RECORD_HEADER_BYTES = 5;
     private static final int READ_BUFFER_BYTES = 64 << 10;
 
     interface Listener {
@@ -40,7 +41,7 @@ final class TlsStream {
                 Unpooled.unreleasableBuffer(Unpooled.wrappedBuffer(ByteBuffer.allocateDirect(READ_BUFFER_BYTES)));
         private final ByteBuffer inputPlaintext = ByteBuffer.allocateDirect(RECORD_BUFFER_BYTES);
         private final ByteBuffer outputPlaintext = ByteBuffer.allocateDirect(MAX_PLAINTEXT_BYTES);
-        private final ByteBuffer outputRecord = ByteBuffer.allocateDirect(RECORD_BUFFER_BYTES);
+        private final ByteBuffer outputRecords = ByteBuffer.allocateDirect(2 * READ_BUFFER_BYTES);
 
         ByteBuf getReadBuffer() {
             return inputRecords;
@@ -70,7 +71,23 @@ final class TlsStream {
 
     /** Decrypts the complete records of {@code received}, and keeps the rest for the next call. */
     void readRecords(ByteBuffer received) throws SSLException {
-        ByteBuffer input = incompleteRecord == null ? received : concatenate(incompleteRecord, received);
+        ByteBuffer head = incompleteRecord;
+        incompleteRecord = null;
+        if (head != null) {
+            // Only the rest of that record is copied. Its header ends with its length.
+            head = appendBytes(head, received, RECORD_HEADER_BYTES);
+            if (head.remaining() >= RECORD_HEADER_BYTES) {
+                head = appendBytes(head, received, RECORD_HEADER_BYTES + head.getChar(RECORD_HEADER_BYTES - 2));
+            }
+            decryptRecords(head);
+        }
+        if (head == null || received.hasRemaining()) {
+            decryptRecords(
+                    incompleteRecord == null ? received : appendBytes(incompleteRecord, received, Integer.MAX_VALUE));
+        }
+    }
+
+    private void decryptRecords(ByteBuffer input) throws SSLException {
         incompleteRecord = null;
         // BoringSSL reports the end of a handshake only at the call after its last record.
         while (!closed && (input.hasRemaining() || !established)) {
@@ -80,7 +97,8 @@ final class TlsStream {
                 listener.onPlaintext(buffers.inputPlaintext.flip());
             }
             if (result.getStatus() == Status.BUFFER_UNDERFLOW) {
-                incompleteRecord = input.hasRemaining() ? concatenate(ByteBuffer.allocate(0), input) : null;
+                incompleteRecord =
+                        input.hasRemaining() ? appendBytes(ByteBuffer.allocate(0), input, Integer.MAX_VALUE) : null;
                 return;
             } else if (result.getStatus() == Status.BUFFER_OVERFLOW) {
                 throw new SSLException("a TLS record must be at most " + RECORD_BUFFER_BYTES + " bytes");
@@ -91,9 +109,10 @@ final class TlsStream {
         }
     }
 
-    /** Writes {@code messages} in as few records as they fit. */
+    /** Writes {@code messages} in as few records and system calls as they fit. */
     void writeMessages(Iterable<byte[]> messages) throws SSLException {
         ByteBuffer plaintext = buffers.outputPlaintext.clear();
+        buffers.outputRecords.clear();
         for (byte[] message : messages) {
             for (int offset = 0; offset < message.length; ) {
                 if (!plaintext.hasRemaining()) {
@@ -105,13 +124,14 @@ final class TlsStream {
             }
         }
         flushPlaintext(plaintext);
+        flushRecords();
     }
 
     /** Sends close_notify, or the alert of a failed handshake, and frees the engine. The caller closes the socket. */
     void close() {
         engine.closeOutbound();
         try {
-            var _ = writeRecord(ByteBuffer.allocate(0));
+            var _ = writeControlRecord();
         } catch (SSLException _) {
             // The engine has failed before, and has nothing more to send.
         }
@@ -128,7 +148,7 @@ final class TlsStream {
                     status = engine.getHandshakeStatus();
                 }
                 case NEED_WRAP -> {
-                    SSLEngineResult result = writeRecord(ByteBuffer.allocate(0));
+                    SSLEngineResult result = writeControlRecord();
                     if (result.getStatus() != Status.OK) {
                         return;
                     }
@@ -156,7 +176,11 @@ final class TlsStream {
     private void flushPlaintext(ByteBuffer plaintext) throws SSLException {
         plaintext.flip();
         while (!closed && plaintext.hasRemaining()) {
-            SSLEngineResult result = writeRecord(plaintext);
+            if (buffers.outputRecords.remaining() < RECORD_BUFFER_BYTES) {
+                flushRecords();
+                continue;
+            }
+            SSLEngineResult result = engine.wrap(plaintext, buffers.outputRecords);
             if (result.bytesProduced() == 0) {
                 throw new SSLException("cannot encrypt a record: " + result);
             }
@@ -164,20 +188,25 @@ final class TlsStream {
         plaintext.clear();
     }
 
-    private SSLEngineResult writeRecord(ByteBuffer plaintext) throws SSLException {
-        ByteBuffer record = buffers.outputRecord.clear();
-        SSLEngineResult result = engine.wrap(plaintext, record);
+    private SSLEngineResult writeControlRecord() throws SSLException {
+        SSLEngineResult result = engine.wrap(ByteBuffer.allocate(0), buffers.outputRecords.clear());
+        flushRecords();
+        return result;
+    }
+
+    private void flushRecords() {
+        ByteBuffer records = buffers.outputRecords.flip();
         // A closed socket's descriptor may already belong to another file.
-        if (result.bytesProduced() > 0 && channel.isActive()) {
-            record.flip().position(tryWrite(record));
-            if (record.hasRemaining()) {
+        if (records.hasRemaining() && channel.isActive()) {
+            records.position(tryWrite(records));
+            if (records.hasRemaining()) {
                 queuedWriteCount++;
                 var _ = channel.writeAndFlush(
-                                channel.alloc().ioBuffer(record.remaining()).writeBytes(record))
+                                channel.alloc().ioBuffer(records.remaining()).writeBytes(records))
                         .addListener(_ -> queuedWriteCount--);
             }
         }
-        return result;
+        records.clear();
     }
 
     /** Returns how many bytes the kernel has taken. The channel queues the rest, and closes itself on an error. */
@@ -191,10 +220,15 @@ final class TlsStream {
         }
     }
 
-    private static ByteBuffer concatenate(ByteBuffer first, ByteBuffer second) {
-        return ByteBuffer.allocate(first.remaining() + second.remaining())
-                .put(first)
-                .put(second)
-                .flip();
+    /** Returns the bytes of {@code head}, and as many of {@code source} as make {@code maxLength}. */
+    private static ByteBuffer appendBytes(ByteBuffer head, ByteBuffer source, int maxLength) {
+        int length = Math.clamp((long) maxLength - head.remaining(), 0, source.remaining());
+        if (length == 0) {
+            return head;
+        }
+        ByteBuffer joined =
+                ByteBuffer.allocate(head.remaining() + length).put(head).put(source.slice(source.position(), length));
+        source.position(source.position() + length);
+        return joined.flip();
     }
 }
