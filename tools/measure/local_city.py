@@ -4,8 +4,10 @@ import contextlib
 import http.client
 import json
 import math
+import re
 import subprocess
 import time
+from collections import Counter
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -33,6 +35,11 @@ class City:
     @staticmethod
     def create_task(id: str) -> dict:
         return {"id": id, "kind": "camera", "model": "quick", "accelerator_slots": 1, "memory_mib": 64, "uplink_mbps": 1, "latency_limit_ms": 100}
+
+    def is_leader(self, node: dict) -> bool:
+        connection = http.client.HTTPConnection(node["api_url"].removeprefix("http://"), timeout=TIMEOUT_S)
+        connection.request("GET", "/v1/node", headers={"Authorization": "Bearer " + self.manifest["token"]})
+        return bool(json.load(connection.getresponse()).get("leader"))
 
     def submit_tasks(self, site: str, ids: list[str], **fields: object) -> None:
         with ThreadPoolExecutor(8) as pool:
@@ -68,6 +75,19 @@ def start_city(directory: Path, description: dict, executor: dict, options: list
         yield City(directory / "city")
     finally:
         subprocess.run([EDGEBID, "cluster", "down", "--dir", directory / "city"], check=True, stdout=subprocess.DEVNULL)
+
+
+def read_thread_cpu_s(pid: int) -> Counter:
+    """Returns processor seconds by thread name, without the name's trailing numbers and without the compilers."""
+    seconds = Counter()
+    for thread in Path(f"/proc/{pid}/task").iterdir():
+        try:
+            name = re.sub(r"[-#\d\s]+$", "", (thread / "comm").read_text())
+            if "Compiler" not in name:
+                seconds[name] += int((thread / "schedstat").read_text().split()[0]) / 1e9
+        except (FileNotFoundError, ProcessLookupError):
+            pass  # The thread has ended.
+    return seconds
 
 
 def format_distribution(values_s: list[float]) -> str:

@@ -63,8 +63,7 @@ public final class CachePlanner {
         if (context.getAge(roundNanos) < Timing.PLANNING_INTERVAL) {
             return;
         }
-        table.getDemand()
-                .update(reservations.streamHosted(_ -> true).map(Reservation::getSpec), context.getAge(roundNanos));
+        table.getDemand().update(reservations.listModelTotals(), context.getAge(roundNanos));
         roundNanos = context.getNowNanos();
         CacheValues values = new CacheValues(context, table);
         List<Reservation> holds = reservations.listHolds();

@@ -1,5 +1,6 @@
 package io.edgebid.core.cache;
 
+import io.edgebid.core.ledger.ReservationTable.ModelTotal;
 import io.edgebid.core.model.ModelHint;
 import io.edgebid.core.model.Models;
 import io.edgebid.core.model.Timing;
@@ -13,7 +14,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.UnaryOperator;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -157,7 +157,7 @@ public final class ModelDemand implements Prober.DemandExchange {
     }
 
     /** Counts the tasks that run here anew, and ages the requests by {@code elapsedNanos}. */
-    void update(Stream<TaskSpec> hosted, long elapsedNanos) {
+    void update(List<ModelTotal> hosted, long elapsedNanos) {
         double decay = StrictMath.exp((double) -elapsedNanos / REQUEST_LIFETIME);
         for (Model model : modelsByName.values()) {
             model.hintedCount = 0;
@@ -165,12 +165,13 @@ public final class ModelDemand implements Prober.DemandExchange {
             model.requestCount *= decay;
         }
         applyHints();
-        hosted.forEach(spec -> {
-            Model model = trackModel(spec);
+        for (ModelTotal total : hosted) {
+            Model model = findOrAddModel(total.spec());
             if (model != null) {
-                model.hostedCount++;
+                model.spec = total.spec();
+                model.hostedCount = total.count();
             }
-        });
+        }
         modelsByName.values().removeIf(model -> model.getTaskCount() < MIN_TASK_COUNT);
         if (modelsByName.size() >= Models.MAX_TRACKED_COUNT) {
             // Leaves room for models that are becoming popular.

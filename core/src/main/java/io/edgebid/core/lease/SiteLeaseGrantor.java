@@ -44,11 +44,16 @@ public final class SiteLeaseGrantor {
         void onOriginLeaseOver(String host);
     }
 
+    private record Template(Generation generation, LeaseGrant grant) {}
+
     private final LeaderContext context;
     private final PeerTable peers;
     private final WitnessSelector witnessSelector;
     private final LeaseExtensions extensions;
     private final Map<String, HostMonitor> monitorsByHost = new HashMap<>();
+    /** What the grants in a burst's confirms share. Each renewal brings the witnesses' nonces up to date. */
+    private final Map<String, Template> templatesByHost = new HashMap<>();
+
     private final Set<String> reportedSilentHosts = new HashSet<>();
     private final Set<String> hostsAwaitingRenewal = new LinkedHashSet<>();
 
@@ -200,8 +205,7 @@ public final class SiteLeaseGrantor {
         context.requireLeadership();
         HostMonitor monitor = getMonitor(host);
         long extensionNanos = extensions.getGrantedNanos(peers.getPeer(host));
-        LeaseGrant.Builder grant = LeaseGrant.newBuilder()
-                .setLease(toLeaseId(generation))
+        LeaseGrant.Builder grant = getTemplate(generation).toBuilder()
                 .setStart(monitor.recordGrant())
                 .setExtensionNanos(extensionNanos)
                 .setDigestMatched(monitor.isDigestMatched())
@@ -209,12 +213,8 @@ public final class SiteLeaseGrantor {
                         generation.getOriginLeaseId() != 0
                                         && monitor.tryGrantLease(generation.getOriginLeaseId(), extensionNanos)
                                 ? generation.getOriginLeaseId()
-                                : 0)
-                .addAllWitnesses(generation.getWitnessesList())
-                .addAllWitnessNonces(generation.getWitnessesList().stream()
-                        .map(witness -> peers.getPeer(witness).getGroupNonce())
-                        .toList())
-                .setWitnessVersion(generation.getWitnessVersion());
+                                : 0);
+
         for (TaskLease lease : generation.getTaskLeasesList()) {
             if (monitor.tryGrantLease(lease.getId(), lease.getExtensionNanos())) {
                 grant.addTaskLeases(
@@ -222,6 +222,27 @@ public final class SiteLeaseGrantor {
             }
         }
         return grant.build();
+    }
+
+    private LeaseGrant getTemplate(Generation generation) {
+        Template template = templatesByHost.get(generation.getSite());
+        if (template == null || !template.generation().equals(generation)) {
+            template = new Template(generation, createTemplate(generation));
+            templatesByHost.put(generation.getSite(), template);
+        }
+        return template.grant();
+    }
+
+    private LeaseGrant createTemplate(Generation generation) {
+        LeaseGrant.Builder template = LeaseGrant.newBuilder()
+                .setLease(toLeaseId(generation))
+                .addAllWitnesses(generation.getWitnessesList())
+                .setWitnessVersion(generation.getWitnessVersion());
+        generation
+                .getWitnessesList()
+                .forEach(witness ->
+                        template.addWitnessNonces(peers.getPeer(witness).getGroupNonce()));
+        return template.build();
     }
 
     public void handleLeaseRequest(String host, LeaseRequest request) {
@@ -455,6 +476,7 @@ public final class SiteLeaseGrantor {
     }
 
     private void sendGrant(String host) {
+        templatesByHost.remove(host);
         LeaseGrant grant = createGrant(host);
         if (grant != null) {
             context.send(

@@ -3,10 +3,12 @@ package io.edgebid.core.ledger;
 import static java.util.Objects.requireNonNull;
 
 import io.edgebid.core.model.Checkpoints;
+import io.edgebid.core.model.Models;
 import io.edgebid.core.model.Resources;
 import io.edgebid.core.model.Timing;
 import io.edgebid.core.proto.Attempt;
 import io.edgebid.core.proto.LedgerRecord;
+import io.edgebid.core.proto.ModelSpec;
 import io.edgebid.core.proto.Reservation;
 import io.edgebid.core.proto.ReservationState;
 import io.edgebid.core.proto.Tombstone;
@@ -43,6 +45,9 @@ public final class ReservationTable {
         }
     }
 
+    /** The hosted tasks of one model, and the spec of the latest. */
+    public record ModelTotal(ModelSpec spec, int count) {}
+
     private record TaskKey(String origin, String taskId) {
         static TaskKey of(Reservation reservation) {
             return new TaskKey(reservation.getOrigin(), reservation.getSpec().getId());
@@ -62,6 +67,7 @@ public final class ReservationTable {
     private final Map<AttemptKey, RowHandle<Reservation>> byAttempt = new HashMap<>();
     private final Map<Long, RowHandle<Reservation>> byExecutionId = new HashMap<>();
     private final Map<String, HoldTotal> holdTotalsByOrigin = new HashMap<>();
+    private final Map<String, ModelTotal> totalsByModel = new LinkedHashMap<>();
     private final GroupIndex<String, Long, Reservation> hostedByOrigin = new GroupIndex<>();
     private final GroupIndex<Integer, Long, Reservation> hostedByMachine = new GroupIndex<>();
     private final GroupIndex<TaskKey, Long, Reservation> completedByTask = new GroupIndex<>();
@@ -174,6 +180,10 @@ public final class ReservationTable {
         return hostedByOrigin.containsGroup(origin);
     }
 
+    public List<ModelTotal> listModelTotals() {
+        return List.copyOf(totalsByModel.values());
+    }
+
     public int countHosted(String origin) {
         return hostedByOrigin.countRows(origin);
     }
@@ -243,6 +253,11 @@ public final class ReservationTable {
         if (kind != previousKind || !hasSameDemand(previous, row)) {
             accountCapacity(previous, previousKind, -1);
             accountCapacity(row, kind, 1);
+        }
+        if (isHosted(previous) != isHosted(row)
+                || !previous.getSpec().getModel().equals(row.getSpec().getModel())) {
+            accountModel(previous, -1);
+            accountModel(row, 1);
         }
         updateIndexes(holdId, handle, previous);
         if (kind == CapacityChange.Kind.HOLD) {
@@ -377,6 +392,21 @@ public final class ReservationTable {
 
     private static @Nullable TaskKey findStatefulKey(Reservation row) {
         return isStateful(row) ? TaskKey.of(row) : null;
+    }
+
+    private void accountModel(Reservation reservation, int sign) {
+        if (!isHosted(reservation)) {
+            return;
+        }
+        ModelSpec spec = Models.toModelSpec(reservation.getSpec());
+        ModelTotal total = totalsByModel.get(spec.getModel());
+        if (total == null) {
+            totalsByModel.put(spec.getModel(), new ModelTotal(spec, sign));
+        } else if (total.count() + sign == 0) {
+            totalsByModel.remove(spec.getModel());
+        } else {
+            totalsByModel.put(spec.getModel(), new ModelTotal(sign > 0 ? spec : total.spec(), total.count() + sign));
+        }
     }
 
     private void accountRow(Reservation reservation, int sign) {

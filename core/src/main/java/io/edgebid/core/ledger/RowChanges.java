@@ -1,6 +1,7 @@
 package io.edgebid.core.ledger;
 
 import com.google.protobuf.GeneratedMessage;
+import io.edgebid.core.ledger.StateDeltas.Delta;
 import io.edgebid.core.proto.Reservation;
 import io.edgebid.core.proto.ReservationChange;
 import io.edgebid.core.proto.TaskChange;
@@ -65,7 +66,12 @@ final class RowChanges {
     static TaskChange describeChange(TaskRecord row, TaskRecord stored) {
         TaskRecord.Builder changed = row.toBuilder();
         int keptParts = omitKeptParts(TASK_PARTS, row, stored, changed);
+        Delta delta = StateDeltas.computeDelta(changed.getCheckpoint(), stored.getCheckpoint());
+        if (delta.keptBlocks() != 0) {
+            changed.setCheckpoint(delta.checkpoint());
+        }
         return TaskChange.newBuilder()
+                .setKeptStateBlocks(delta.keptBlocks())
                 .setTaskId(row.getSpec().getId())
                 .setKeptParts(keptParts)
                 .setRow(changed)
@@ -75,20 +81,35 @@ final class RowChanges {
     static ReservationChange describeChange(Reservation row, Reservation stored) {
         Reservation.Builder changed = row.toBuilder();
         int keptParts = omitKeptParts(RESERVATION_PARTS, row, stored, changed);
+        Delta delta = StateDeltas.computeDelta(changed.getCheckpoint(), stored.getCheckpoint());
+        if (delta.keptBlocks() != 0) {
+            changed.setCheckpoint(delta.checkpoint());
+        }
         return ReservationChange.newBuilder()
+                .setKeptStateBlocks(delta.keptBlocks())
                 .setKeptParts(keptParts)
                 .setRow(changed)
                 .build();
     }
 
     static TaskRecord applyChange(TaskChange change, TaskRecord stored) {
-        return restoreKeptParts(TASK_PARTS, change.getKeptParts(), stored, change.getRow().toBuilder())
-                .build();
+        TaskRecord.Builder row =
+                restoreKeptParts(TASK_PARTS, change.getKeptParts(), stored, change.getRow().toBuilder());
+        if (change.getKeptStateBlocks() != 0) {
+            row.setCheckpoint(StateDeltas.applyDelta(
+                    new Delta(row.getCheckpoint(), change.getKeptStateBlocks()), stored.getCheckpoint()));
+        }
+        return row.build();
     }
 
     static Reservation applyChange(ReservationChange change, Reservation stored) {
-        return restoreKeptParts(RESERVATION_PARTS, change.getKeptParts(), stored, change.getRow().toBuilder())
-                .build();
+        Reservation.Builder row =
+                restoreKeptParts(RESERVATION_PARTS, change.getKeptParts(), stored, change.getRow().toBuilder());
+        if (change.getKeptStateBlocks() != 0) {
+            row.setCheckpoint(StateDeltas.applyDelta(
+                    new Delta(row.getCheckpoint(), change.getKeptStateBlocks()), stored.getCheckpoint()));
+        }
+        return row.build();
     }
 
     private static <R, B> int omitKeptParts(List<Part<R, B, ?>> parts, R row, R stored, B changed) {

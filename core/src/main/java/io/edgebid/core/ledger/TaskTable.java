@@ -8,11 +8,13 @@ import io.edgebid.core.proto.TaskRecord;
 import io.edgebid.core.proto.TaskState;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -39,6 +41,9 @@ public final class TaskTable {
 
     /** Serves only scans. A look-up in a tree of this size misses the processor's cache at most levels. */
     private final NavigableSet<String> sortedIds = new TreeSet<>();
+
+    /** The ids that the next scan adds to {@link #sortedIds}, which spares a burst of submissions the insertions. */
+    private final Set<String> unsortedIds = new HashSet<>();
 
     private final GroupIndex<String, String, TaskRecord> byHost = new GroupIndex<>();
     private final GroupIndex<String, String, TaskRecord> byWinner = new GroupIndex<>();
@@ -93,6 +98,8 @@ public final class TaskTable {
 
     /** Returns the tasks whose id follows {@code taskId}, in id order. */
     public Stream<TaskRecord> streamAfter(String taskId) {
+        sortedIds.addAll(unsortedIds.stream().sorted().toList());
+        unsortedIds.clear();
         Stream<String> liveIds = Stream.iterate(sortedIds.higher(taskId), Objects::nonNull, sortedIds::higher);
         return SortedKeys.mergeStreams(Stream.concat(Stream.of(liveIds), released.streamKeysAfter(taskId)))
                 .map(this::getById);
@@ -220,7 +227,7 @@ public final class TaskTable {
         if (handle == null) {
             handle = new RowHandle<>(NO_ROW);
             byId.put(taskId, handle);
-            sortedIds.add(taskId);
+            unsortedIds.add(taskId);
         }
         replaceRow(taskId, handle, task, timeNanos);
     }
@@ -312,6 +319,7 @@ public final class TaskTable {
         byId.putAll(source.byId);
         byId.replaceAll((_, handle) -> new RowHandle<>(handle.row));
         sortedIds.addAll(source.sortedIds);
+        unsortedIds.addAll(source.unsortedIds);
         byHost.copyRowsFrom(source.byHost, byId);
         byWinner.copyRowsFrom(source.byWinner, byId);
         source.pending.keySet().forEach(taskId -> pending.put(taskId, byId.get(taskId)));
@@ -343,7 +351,9 @@ public final class TaskTable {
     private boolean removeLive(String taskId) {
         RowHandle<TaskRecord> handle = byId.remove(taskId);
         if (handle != null) {
-            sortedIds.remove(taskId);
+            if (!unsortedIds.remove(taskId)) {
+                sortedIds.remove(taskId);
+            }
             replaceRow(taskId, handle, NO_ROW, Timing.NEVER);
         }
         return handle != null;

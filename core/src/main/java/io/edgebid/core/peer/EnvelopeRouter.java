@@ -64,7 +64,11 @@ public final class EnvelopeRouter {
         // A site that has not been heard before may just have been starting, and a busy one still sends something.
         boolean wasQuiet = previousTerm != 0 && context.getAge(peer.getReceiptNanos()) >= Timing.READINESS_TIMEOUT;
         peers.recordReceipt(peer, wasQuiet ? peer.getSilenceNanos(context.getNowNanos()) : 0);
+        boolean lackedStateStore = peer.lacksStateStore();
         boolean newer = peer.update(envelope, arrivalNanos);
+        if (peer.lacksStateStore() != lackedStateStore) {
+            peers.handleStateStoreChange();
+        }
         peer.getPositions().recordPosition(envelope.getPosition(), context.getNowNanos());
         LeaderTime echo = envelope.getEcho();
         if (echo.getTerm() == context.getLedger().getTerm() && echo.getNanos() <= context.getNowNanos()) {

@@ -35,7 +35,7 @@ public final class PeerTable {
     private final List<Peer> nearestFirst = new ArrayList<>();
 
     private long queueingDelayNanos;
-    private long stateStoreScanNanos = Timing.NEVER;
+    private boolean stateStoreScanDue = true;
     private boolean stateStoreLacking;
     private long ownRadiusNanos;
     private long receiptNanos = Timing.NEVER;
@@ -94,10 +94,10 @@ public final class PeerTable {
         return peer.getBaseReplyTimeout() + 2 * queueingDelayNanos;
     }
 
-    /** Returns whether no site to which a task could move was known to lack a state store, up to 5 ms ago. */
+    /** Returns whether no site to which a task could move is known to lack a state store. */
     public boolean hasStateStores() {
-        if (context.getAge(stateStoreScanNanos) >= Timing.TIMER_RESOLUTION) {
-            stateStoreScanNanos = context.getNowNanos();
+        if (stateStoreScanDue) {
+            stateStoreScanDue = false;
             stateStoreLacking = candidates.stream().anyMatch(Peer::lacksStateStore);
         }
         return !stateStoreLacking;
@@ -153,6 +153,7 @@ public final class PeerTable {
     }
 
     void setCandidates(List<Peer> newCandidates) {
+        stateStoreScanDue = true;
         candidates.clear();
         candidates.addAll(newCandidates);
         // Otherwise all sites would probe the same few at a time.
@@ -162,7 +163,12 @@ public final class PeerTable {
     }
 
     void replaceCandidate(Peer previous, Peer replacement) {
+        stateStoreScanDue = true;
         Collections.replaceAll(candidates, previous, replacement);
+    }
+
+    void handleStateStoreChange() {
+        stateStoreScanDue = true;
     }
 
     long getOwnRadiusNanos() {

@@ -2,13 +2,13 @@ package io.edgebid.core.cache;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.edgebid.core.ledger.ReservationTable.ModelTotal;
 import io.edgebid.core.model.ModelHint;
 import io.edgebid.core.model.Models;
 import io.edgebid.core.model.Timing;
 import io.edgebid.core.proto.ModelCount;
 import io.edgebid.core.proto.TaskSpec;
 import java.util.List;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class ModelDemandTest {
@@ -20,7 +20,7 @@ class ModelDemandTest {
     void hintFollowsTheCurrentVersionOfItsModel() {
         for (String suffix : List.of("@1", "@2")) {
             versionSuffix = suffix;
-            demand.update(Stream.empty(), 0);
+            demand.update(List.of(), 0);
 
             assertThat(listNames()).containsExactly("hinted" + suffix);
             assertThat(demand.describeDemand().getFirst().getTaskCount()).isEqualTo(3);
@@ -31,10 +31,11 @@ class ModelDemandTest {
     void forgetsOldRequestsButNeitherHintsNorRunningTasks() {
         demand.recordRequest(createSpec("requested"));
 
-        demand.update(Stream.of(createSpec("running")), Timing.fromMillis(60_000));
+        demand.update(List.of(new ModelTotal(Models.toModelSpec(createSpec("running")), 1)), Timing.fromMillis(60_000));
         assertThat(listNames()).containsExactlyInAnyOrder("hinted", "requested", "running");
 
-        demand.update(Stream.of(createSpec("running")), Timing.fromMillis(3_600_000));
+        demand.update(
+                List.of(new ModelTotal(Models.toModelSpec(createSpec("running")), 1)), Timing.fromMillis(3_600_000));
         assertThat(listNames()).containsExactlyInAnyOrder("hinted", "running");
     }
 
@@ -58,8 +59,8 @@ class ModelDemandTest {
         }
         assertThat(listNames()).hasSize(Models.MAX_TRACKED_COUNT);
 
-        demand.update(Stream.empty(), 0);
-        demand.update(Stream.generate(() -> createSpec("popular")).limit(10), 0);
+        demand.update(List.of(), 0);
+        demand.update(List.of(new ModelTotal(Models.toModelSpec(createSpec("popular")), 10)), 0);
 
         assertThat(demand.describeDemand())
                 .hasSize(Models.MAX_SHARED_COUNT)

@@ -16,6 +16,7 @@ import io.edgebid.core.proto.ReservationState;
 import io.edgebid.core.proto.TaskChange;
 import io.edgebid.core.proto.TaskRecord;
 import io.edgebid.core.proto.TaskSpec;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
@@ -76,6 +77,55 @@ class RowChangesTest {
                 .isLessThan(32);
         assertThat(ledger.getTasks().findById("gate")).isEqualTo(changedTask);
         assertThat(ledger.getReservations().findByHoldId(1)).isEqualTo(changedReservation);
+    }
+
+    @Test
+    void changeRestoresAnyStateFromAnyStoredOne() {
+        Random random = new Random(1);
+        for (int count = 0; count < 5000; count++) {
+            byte[] base = new byte[count % 2 == 0 ? random.nextInt(4097) : 64 * random.nextInt(65)];
+            random.nextBytes(base);
+            byte[] state = Arrays.copyOf(base, random.nextBoolean() ? base.length : random.nextInt(4097));
+            for (int changeCount = random.nextInt(40); changeCount > 0 && state.length > 0; changeCount--) {
+                state[random.nextInt(state.length)]++;
+            }
+            TaskRecord storedTask = TaskRecord.newBuilder()
+                    .setCheckpoint(createCheckpoint(base, 1))
+                    .build();
+            TaskRecord task = TaskRecord.newBuilder()
+                    .setCheckpoint(createCheckpoint(state, 2))
+                    .build();
+            Reservation storedReservation = Reservation.newBuilder()
+                    .setCheckpoint(storedTask.getCheckpoint())
+                    .build();
+            Reservation reservation =
+                    Reservation.newBuilder().setCheckpoint(task.getCheckpoint()).build();
+
+            assertThat(RowChanges.applyChange(RowChanges.describeChange(task, storedTask), storedTask))
+                    .isEqualTo(task);
+            assertThat(RowChanges.applyChange(
+                            RowChanges.describeChange(reservation, storedReservation), storedReservation))
+                    .isEqualTo(reservation);
+        }
+    }
+
+    @Test
+    void newStateWritesOnlyItsChangedBlocks() {
+        byte[] state = new byte[4096];
+        state[0] = 1;
+        state[3000] = 1;
+
+        TaskChange change = RowChanges.describeChange(
+                TASK.toBuilder().setCheckpoint(createCheckpoint(state, 1)).build(), TASK);
+
+        assertThat(change.getRow().getCheckpoint().getState().size()).isEqualTo(2 * 64);
+    }
+
+    private static Checkpoint createCheckpoint(byte[] state, long elapsedMs) {
+        return Checkpoint.newBuilder()
+                .setState(ByteString.copyFrom(state))
+                .setElapsedMs(elapsedMs)
+                .build();
     }
 
     @Test
