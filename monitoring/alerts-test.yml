@@ -288,6 +288,38 @@ tests:
 
   - interval: 1m
     input_series:
+      - {series: 'edgebid_site_acting_origin{site="a",origin="a",role="home"}', values: 1x8}
+      - {series: 'edgebid_site_acting_origin{site="b",origin="a",role="witness"}', values: 0x8}
+      - {series: 'edgebid_site_acting_origin{site="b",origin="c",role="witness"}', values: 0 1x7}
+      - {series: 'edgebid_site_acting_origin{site="b",origin="d",role="witness"}', values: 0x8}
+      - {series: 'edgebid_site_failover_witnesses{site="a",origin="a"}', values: 3x8}
+      - {series: 'edgebid_site_failover_witnesses{site="b",origin="c"}', values: _ 2x7}
+      - {series: 'edgebid_site_failover_pending_tasks{site="a",origin="a"}', values: 0x6 1 1}
+      - {series: 'edgebid_site_failover_pending_tasks{site="b",origin="c"}', values: _ 4x7}
+    alert_rule_test:
+      - alertname: EdgebidOriginTakenOver
+        eval_time: 8m
+        exp_alerts:
+          - exp_labels: {site: b, origin: c, severity: warning}
+            exp_annotations: {summary: "Site b acts for the failover tasks of site c."}
+      - alertname: EdgebidNoActingOrigin
+        eval_time: 8m
+        exp_alerts:
+          - exp_labels: {origin: d, severity: critical}
+            exp_annotations: {summary: "No site acts for the failover tasks of site d, so they have stopped."}
+      - alertname: EdgebidFailoverWitnessLost
+        eval_time: 8m
+        exp_alerts:
+          - exp_labels: {origin: c, severity: warning}
+            exp_annotations: {summary: "The failover tasks of site c stop if another of its witnesses fails."}
+      - alertname: EdgebidFailoverTasksPending
+        eval_time: 8m
+        exp_alerts:
+          - exp_labels: {origin: c, severity: warning}
+            exp_annotations: {summary: "Failover tasks of site c run nowhere."}
+
+  - interval: 1m
+    input_series:
       - {series: 'edgebid_failed_terms_total{site="a",node="0"}', values: 0 0 1}
       - {series: 'edgebid_failed_terms_total{site="b",node="0"}', values: 3 3 3}
     alert_rule_test:

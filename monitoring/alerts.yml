@@ -210,6 +210,33 @@ groups:
         annotations:
           summary: "A fault is delaying moves that site {{ $labels.site }} has acknowledged."
 
+      - alert: EdgebidOriginTakenOver
+        expr: max by (site, origin) (edgebid_site_acting_origin{role="witness"}) == 1
+        labels: {severity: warning}
+        annotations:
+          summary: "Site {{ $labels.site }} acts for the failover tasks of site {{ $labels.origin }}."
+
+      - alert: EdgebidNoActingOrigin
+        expr: max by (origin) (edgebid_site_acting_origin) == 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "No site acts for the failover tasks of site {{ $labels.origin }}, so they have stopped."
+
+      - alert: EdgebidFailoverWitnessLost
+        expr: max by (origin) (edgebid_site_failover_witnesses) < 3
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "The failover tasks of site {{ $labels.origin }} stop if another of its witnesses fails."
+
+      - alert: EdgebidFailoverTasksPending
+        expr: max by (origin) (edgebid_site_failover_pending_tasks) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "Failover tasks of site {{ $labels.origin }} run nowhere."
+
       # The process survives, so NodeDown does not show it.
       - alert: EdgebidLeaderFailed
         expr: sum by (site, node) (increase(edgebid_failed_terms_total[5m])) > 0

@@ -6,6 +6,7 @@ import functools
 import itertools
 import math
 import random
+import signal
 import threading
 import time
 import uuid
@@ -18,11 +19,14 @@ from records import SECOND_US, group_by, read_clock_us, write_json_lines
 from stateful_cases import BEHAVIORS, SMALL, RepairChecker
 from status_cases import HOST, ORIGIN, TIMEOUT_S
 
-FAILOVER_CASES = ("dark_origin", "cut_origin", "failing_witnesses")
+FAILOVER_CASES = ("dark_origin", "cut_origin", "failing_witnesses", "returning_origin", "failing_successor")
 WITNESSES = ("site-1", "site-2", "site-3")
 CLIENT_COUNT, TASKS_PER_CLIENT = 5, 3
 MAX_RESTART_US, MAX_API_OUTAGE_US, MAX_STOP_US = 12 * SECOND_US, 5 * SECOND_US, 9 * SECOND_US
 OUTAGE_S = 20
+# After an origin's failure: the witnesses elect, the successor waits for the old leases, and it restarts the tasks.
+PHASE_DELAYS_S = 3.3, 6, 9.7
+HANDBACK_DELAY_S = 10
 
 
 @dataclasses.dataclass
@@ -51,7 +55,7 @@ class FailoverChecker(RepairChecker):
         for site in itertools.cycle((ORIGIN, *WITNESSES)):
             sent_us, node = read_clock_us(), self.random.choice(self.cluster.sites[site])
             status, answer, _ = node.send_request(method, path + f"?origin={ORIGIN}" * (site != ORIGIN), body, headers)
-            self.calls.append({"method": method, "path": path, "body": body, "site": site, "node": node.index, "first_us": first_us,
+            self.calls.append({"method": method, "path": path, "body": body, "headers": headers, "site": site, "node": node.index, "first_us": first_us,
                                "sent_us": sent_us, "answered_us": read_clock_us(), "status": status, "answer": answer})
             if status not in (None, 503):
                 self.require(status == 200, "failover.status", self.calls[-1])
@@ -131,6 +135,49 @@ class FailoverChecker(RepairChecker):
             write_json_lines(self.cluster.directory.with_name("faults.jsonl"), self.faults)
         self.findings.figures.setdefault("call_and_fault_counts", []).append([len({call["first_us"] for call in self.calls}), len(self.faults)])
 
+    def repeat_moves(self):
+        """Requires the first answer to each offload and recall again. No site but the origin may have failed."""
+        for call in list(self.calls):
+            if call["status"] == 200 and call["path"].endswith(("/offload", "/recall")):
+                status, answer, _ = self.cluster.sites[ORIGIN][0].send_request("POST", call["path"], None, call["headers"])
+                self.require(status == 200 and answer == call["answer"], "failover.answer_changed", call, answer)
+
+    @contextlib.contextmanager
+    def apply_site_fault(self, action, site):
+        """Kills, pauses or cuts off the whole site during the block."""
+        nodes, start_us = self.cluster.sites[site], read_clock_us()
+        with contextlib.ExitStack() as stack:
+            if action == "partition":
+                others = [other for other in self.cluster.sites if other != site]
+                stack.enter_context(self.cluster.apply_link_fault("partitions", {"sites": [site], "others": others, "one_way": False}))
+            for node in nodes if action != "partition" else ():
+                node.send_signal(signal.SIGKILL if action == "kill" else signal.SIGSTOP)
+                stack.callback(*((node.restart_process, "intact") if action == "kill" else (node.send_signal, signal.SIGCONT)))
+            yield
+        self.faults.append({"action": action, "site": site, "start_us": start_us, "end_us": read_clock_us()})
+
+    def check_returning_origin(self):
+        """Ends a cut, a pause and a power cut of the origin in each phase of the takeover."""
+        with self.run_clients() as tasks:
+            for index, (action, delay_s) in enumerate(itertools.product(("partition", "site_pause", "kill"), PHASE_DELAYS_S)):
+                with self.apply_site_fault(action, ORIGIN):
+                    time.sleep(delay_s)
+                self.recall_tasks(tasks[index % 2::2])
+        self.repeat_moves()
+
+    def check_failing_successor(self):
+        """Pauses or cuts off the first witness in each phase of its takeover, and then the origin as it takes its tasks back."""
+        with self.run_clients() as tasks:
+            for action, delay_s in zip(itertools.cycle(("site_pause", "partition")), PHASE_DELAYS_S):
+                with self.apply_site_fault("partition", ORIGIN):
+                    time.sleep(delay_s)
+                    with self.apply_site_fault(action, WITNESSES[0]):
+                        time.sleep(8)
+                time.sleep(HANDBACK_DELAY_S)
+                with self.apply_site_fault(action, ORIGIN):
+                    time.sleep(4)
+                self.recall_tasks(tasks[::2])
+
     def sum_committed_mib(self):
         return sum(self.call_site("GET", "/v1/site", site=site)["committed"]["memory_mib"] for site in self.cluster.sites)
 
@@ -176,6 +223,7 @@ class FailoverChecker(RepairChecker):
                 for node in nodes:
                     node.restart_process(disk)
                 self.recall_tasks(tasks[::2])
+        self.repeat_moves()
 
     def check_cut_origin(self):
         """Cuts the origin off in both directions, and then in one."""
@@ -185,6 +233,7 @@ class FailoverChecker(RepairChecker):
                 with self.expect_takeover("partition", tasks), self.cluster.apply_link_fault("partitions", cut):
                     time.sleep(OUTAGE_S)
                 self.recall_tasks(tasks[::2])
+        self.repeat_moves()
 
     def check_failing_witnesses(self):
         """Applies the faults of `live --faults all` to two sites at a time for 70 s."""
@@ -213,11 +262,11 @@ class FailoverChecker(RepairChecker):
                 self.require(report["end_us"] <= promises.stopped_us, "P2.process_after_cancel", promises, report)
 
     def check_state_continuity(self, earlier, later):
-        """No state leaves a site that is cut off, so that time adds to the bound."""
+        """No state leaves a site that is cut off or paused as a whole, so that time adds to the bound."""
         saved_us = max(later["checkpoint_us"], earlier["start_us"])
         faults = [fault for fault in self.faults if fault["start_us"] <= later["start_us"] and saved_us - MAX_CRASH_LOSS_US <= fault["end_us"]]
         cut_us = sum(max(0, min(fault["end_us"], earlier["end_us"]) - max(fault["start_us"], saved_us))
-                     for fault in faults if fault["action"] == "partition")
+                     for fault in faults if fault["action"] in ("partition", "site_pause"))
         self.require(earlier["end_us"] - saved_us - cut_us <= MAX_CRASH_LOSS_US, "process.crash_loss", earlier, later)
         self.require(faults or later["checkpoint_count"] == earlier["last_count"], "process.checkpoint_lost", earlier, later)
         self.record_maximum("max_crash_loss_ms", (earlier["end_us"] - saved_us) // 1000)

@@ -18,11 +18,12 @@ from session import run_session
 from session_checks import SessionRecord
 from stateful_cases import REPAIR_CASES, ROLLOUT_CASES, RepairChecker, RolloutChecker
 from status_cases import CASES, CaseChecker, check_cases
+from takeover_cases import TakeoverChatChecker, TakeoverToolChecker
 from workloads import WORKLOADS
 
 CLASSES_BY_CASE = {name: checker_class for names, checker_class in (
     (CASES, CaseChecker), (REPAIR_CASES, RepairChecker), (ROLLOUT_CASES, RolloutChecker), (GATEWAY_CASES, GatewayChecker),
-    (FAILOVER_CASES, FailoverChecker)) for name in names}
+    (FAILOVER_CASES, FailoverChecker), (("lost_origin",), TakeoverToolChecker), (("takeover_chats",), TakeoverChatChecker)) for name in names}
 
 
 def parse_options():

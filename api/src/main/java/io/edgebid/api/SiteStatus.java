@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param unreachableTaskCount this origin's tasks whose host it cannot reach
  * @param delayedMoveCount acknowledged moves that a fault is delaying
  * @param onOriginUnreachable the default of the tasks submitted here; null for a value of a later release
+ * @param failoverTables those of which it is the home or a witness; null if there are none
  */
 public record SiteStatus(
         String id,
@@ -44,7 +45,17 @@ public record SiteStatus(
         @Nullable Map<String, Double> originFractions,
 
         @JsonFormat(with = JsonFormat.Feature.READ_UNKNOWN_ENUM_VALUES_AS_NULL) @Nullable
-        OnOriginUnreachable onOriginUnreachable) {
+        OnOriginUnreachable onOriginUnreachable,
+
+        @Nullable List<FailoverTable> failoverTables) {
+    /**
+     * The site's part in the failover tasks of {@code origin}. Both counts are 0 unless it acts for them.
+     *
+     * @param home it is that origin, or has inherited the tasks
+     * @param witnessCount the witnesses that are reachable and have a vote. The tasks stop with fewer than two
+     */
+    public record FailoverTable(String origin, boolean home, boolean acting, int witnessCount, int pendingTaskCount) {}
+
     /** An amount of each resource. */
     public record Amounts(long acceleratorSlots, long memoryMib, long uplinkMbps) {}
 }

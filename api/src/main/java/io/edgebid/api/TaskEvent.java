@@ -87,6 +87,12 @@ public record TaskEvent(
         UNRECOGNIZED
     }
 
+    /** Of a heartbeat: the stream lacks the events of failover tasks, since its site does not act for them now. */
+    public static final String INCOMPLETE_REASON = "incomplete";
+
+    /** Of a gap: another leader or site has begun to act for the failover tasks. */
+    public static final String TAKEOVER_REASON = "takeover";
+
     /** Creates a gap or a heartbeat. */
     public static TaskEvent createMarker(EventType type, String cursor, String time, @Nullable String reason) {
         return new TaskEvent(

@@ -31,4 +31,9 @@ public final class TaskIds {
         return field + " must not contain a slash, backslash, ?, #, control character or percent escape such as %2F,"
                 + " end with a space, or be . or .., since a proxy can turn its path into that of another task";
     }
+
+    /** Returns whether the route of {@code path} concerns existing tasks, so that a failover witness can serve it too. */
+    public static boolean isTaskRoute(String path) {
+        return path.startsWith("/v1/task") || path.equals("/v1/diff") || path.equals("/v1/promote");
+    }
 }

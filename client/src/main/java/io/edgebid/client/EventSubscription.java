@@ -57,6 +57,9 @@ public final class EventSubscription implements AutoCloseable {
     private final EventLoop loop;
     private final List<NodeConnections> nodes;
     private final String authorization;
+    /** At a failover witness, the site whose events it follows. */
+    private final @Nullable String origin;
+
     private final EventFilter filter;
     private final Consumer<TaskEvent> listener;
     private final CompletableFuture<Void> completion = new CompletableFuture<>();
@@ -70,12 +73,14 @@ public final class EventSubscription implements AutoCloseable {
             EventLoop loop,
             List<NodeConnections> nodes,
             String authorization,
+            @Nullable String origin,
             @Nullable String cursor,
             EventFilter filter,
             Consumer<TaskEvent> listener) {
         this.loop = loop;
         this.nodes = nodes;
         this.authorization = authorization;
+        this.origin = origin;
         this.cursor = cursor;
         this.filter = filter;
         this.listener = listener;
@@ -152,6 +157,9 @@ public final class EventSubscription implements AutoCloseable {
 
     private String formatTarget() {
         QueryStringEncoder target = new QueryStringEncoder("/v1/events");
+        if (origin != null) {
+            target.addParam("origin", origin);
+        }
         if (cursor != null) {
             target.addParam("after", cursor);
         }
@@ -165,7 +173,7 @@ public final class EventSubscription implements AutoCloseable {
         return target.toString();
     }
 
-    private void failSubscription(Throwable cause) {
+    void failSubscription(Throwable cause) {
         completion.completeExceptionally(cause);
         close();
     }

@@ -39,6 +39,7 @@ import io.edgebid.api.TaskStatus;
 import io.edgebid.api.TaskSubmission;
 import io.edgebid.api.json.Json;
 import io.edgebid.client.NodeConnections.Response;
+import io.edgebid.client.TakeoverFollower.Subscriber;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.util.concurrent.Future;
 import io.netty.util.concurrent.PromiseCombiner;
@@ -49,8 +50,11 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.regex.Pattern;
@@ -96,13 +100,16 @@ public final class SiteClient {
     }
 
     /**
-     * Returns a client on the same connections whose calls on tasks follow the acting origin: they also go to {@code witnesses} once
-     * this site has left one unanswered for a second, so that such a call can take 3 s. A witness knows only failover tasks.
+     * Returns a client on the same connections whose calls on tasks, listings and event streams follow the acting origin. They also go
+     * to {@code witnesses} if this site does not answer, so that such a call can take 4 s. A witness knows only failover tasks.
      *
      * @param origin the id of this site
      */
     public SiteClient withFailoverWitnesses(String origin, List<SiteClient> witnesses) {
-        return new SiteClient(this, etag, new ActingOriginSelector(site.loop, encodeId(origin), this, witnesses));
+        return new SiteClient(
+                this,
+                etag,
+                new ActingOriginSelector(site.loop, ApiLimits.checkName("origin", origin), this, witnesses));
     }
 
     /**
@@ -250,10 +257,27 @@ public final class SiteClient {
         return queryLeader(formatTaskTarget(taskId, ""), TaskStatus.class);
     }
 
-    /** Returns every task that was submitted to this site, fetched page by page. */
+    /** Returns the tasks of {@link #getTaskListing}. */
     public CompletableFuture<List<TaskStatus>> listTasks() {
-        return appendPages(
-                "/v1/tasks", TaskListing.class, TaskListing::tasks, TaskListing::nextAfter, new ArrayList<>(), "");
+        return getTaskListing().thenApply(TaskListing::tasks);
+    }
+
+    /** Returns every task that was submitted to this site, fetched page by page. During a takeover it can be incomplete. */
+    public CompletableFuture<TaskListing> getTaskListing() {
+        return selector == null
+                ? fetchListing("/v1/tasks")
+                : selector.listTasks(
+                        "/v1/tasks", (client, target) -> new SiteClient(client, etag, null).fetchListing(target));
+    }
+
+    private CompletableFuture<TaskListing> fetchListing(String target) {
+        AtomicBoolean incomplete = new AtomicBoolean();
+        Function<TaskListing, List<TaskStatus>> readPage = page -> {
+            incomplete.compareAndSet(false, page.incomplete() != null);
+            return page.tasks();
+        };
+        return appendPages(target, TaskListing.class, readPage, TaskListing::nextAfter, new ArrayList<>(), "")
+                .thenApply(tasks -> new TaskListing(tasks, null, incomplete.get() ? true : null));
     }
 
     public CompletableFuture<TaskHistory> getTaskHistory(String taskId) {
@@ -298,7 +322,20 @@ public final class SiteClient {
      *     stream then starts late, its first line is a gap
      */
     public EventSubscription followEvents(@Nullable String cursor, EventFilter filter, Consumer<TaskEvent> listener) {
-        return new EventSubscription(site.loop, site.nodes, authorization, cursor, filter, listener);
+        if (selector == null) {
+            return createSubscriber(null, cursor, filter).apply(listener);
+        }
+        String origin = selector.getOriginId();
+        List<Subscriber> witnesses = selector.listWitnesses().stream()
+                .map(witness -> witness.createSubscriber(origin, TaskEvent.FIRST_CURSOR, filter))
+                .toList();
+        return new TakeoverFollower(witnesses, cursor, listener)
+                .followOrigin(site.loop, createSubscriber(null, cursor, filter));
+    }
+
+    private Subscriber createSubscriber(@Nullable String origin, @Nullable String cursor, EventFilter filter) {
+        return listener ->
+                new EventSubscription(site.loop, site.nodes, authorization, origin, cursor, filter, listener);
     }
 
     public CompletableFuture<SiteStatus> getSite() {
@@ -380,7 +417,8 @@ public final class SiteClient {
             Function<P, @Nullable String> getNextAfter,
             List<T> items,
             String encodedAfterId) {
-        String target = path + "?limit=" + ApiLimits.MAX_PAGE_SIZE + "&after=" + encodedAfterId;
+        String target = path + (path.contains("?") ? "&" : "?") + "limit=" + ApiLimits.MAX_PAGE_SIZE + "&after="
+                + encodedAfterId;
         return queryLeader(target, pageType).thenCompose(page -> {
             items.addAll(getItems.apply(page));
             String nextAfter = getNextAfter.apply(page);
@@ -419,17 +457,26 @@ public final class SiteClient {
     /** Only for a generated key: a caller's key may repeat a request that was placed, so a refusal could be false. */
     private CompletableFuture<PlacementAnswer> requestThrottledPlacement(
             String taskId, int priority, String target, @Nullable Object body) {
+        String key = generateKey();
+        if (selector != null && !selector.isOriginPreferred()) {
+            return requestPlacement(POST, taskId, target, body, key);
+        }
         CompletableFuture<PlacementAnswer> result = new CompletableFuture<>();
         CallExecution<PlacementAnswer> execution = new CallExecution<>(
-                createCall(POST, target, body, generateKey(), PlacementAnswer.class, RetryPolicy.FAILOVER),
-                site,
-                result);
+                createCall(POST, target, body, key, PlacementAnswer.class, RetryPolicy.FAILOVER), site, result);
         site.loop.execute(() -> execution.startThrottled(
                 taskId,
                 priority,
                 PlacementAnswer.createUnsentRefusal(taskId, OVERLOADED),
                 answer -> !OVERLOADED.equals(answer.reason())));
-        return convertUnknownOutcome(taskId, result);
+        // Not hedged, since the throttle could refuse a request that a witness has placed.
+        ActingOriginSelector sites = selector;
+        return convertUnknownOutcome(
+                taskId,
+                sites == null
+                        ? result
+                        : result.exceptionallyCompose(failure -> sites.callWitnesses(
+                                target, createSender(POST, body, key, PlacementAnswer.class), failure)));
     }
 
     private void flushThrottledRequests(String taskId) {
@@ -438,10 +485,12 @@ public final class SiteClient {
 
     private static CompletableFuture<PlacementAnswer> convertUnknownOutcome(
             String taskId, CompletableFuture<PlacementAnswer> result) {
-        return result.exceptionallyCompose(failure -> failure instanceof ApiException e && e.isOutcomeUnknown()
-                ? CompletableFuture.completedFuture(
-                        PlacementAnswer.createUnknown(taskId, e.getProblem().detail()))
-                : CompletableFuture.failedFuture(failure));
+        return result.exceptionallyCompose(failure ->
+                (failure instanceof CompletionException ? failure.getCause() : failure) instanceof ApiException e
+                                && e.isOutcomeUnknown()
+                        ? CompletableFuture.completedFuture(PlacementAnswer.createUnknown(
+                                taskId, e.getProblem().detail()))
+                        : CompletableFuture.failedFuture(failure));
     }
 
     private <T> CompletableFuture<T> queryLeader(String target, Class<T> responseType) {
@@ -450,14 +499,18 @@ public final class SiteClient {
 
     private <T> CompletableFuture<T> callLeader(
             HttpMethod method, String target, @Nullable Object body, String key, Class<T> responseType) {
-        if (selector == null || !target.startsWith("/v1/task")) {
+        if (selector == null || !TaskIds.isTaskRoute(target)) {
             return executeCall(createCall(method, target, body, key, responseType, RetryPolicy.FAILOVER));
         }
         var _ = ApiLimits.checkIdempotencyKey(key);
-        return selector.callActingOrigin(
-                target,
-                (client, clientTarget) ->
-                        new SiteClient(client, etag, null).callLeader(method, clientTarget, body, key, responseType));
+        return selector.callActingOrigin(target, createSender(method, body, key, responseType));
+    }
+
+    /** Returns what sends one copy of a call to one site, with the target for that site. */
+    private <T> BiFunction<SiteClient, String, CompletableFuture<T>> createSender(
+            HttpMethod method, @Nullable Object body, String key, Class<T> responseType) {
+        return (client, target) ->
+                new SiteClient(client, etag, null).callLeader(method, target, body, key, responseType);
     }
 
     private Call<NodeHealth> createHealthCall() {
@@ -496,7 +549,7 @@ public final class SiteClient {
                 : "/v1/task" + suffix + "?id=" + encodedId;
     }
 
-    private static String encodeId(String id) {
+    static String encodeId(String id) {
         return encodeText(ApiLimits.checkName("id", id));
     }
 

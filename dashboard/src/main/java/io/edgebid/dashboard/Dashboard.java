@@ -3,6 +3,7 @@ package io.edgebid.dashboard;
 import static java.util.Objects.requireNonNull;
 
 import io.edgebid.api.ClientConfig;
+import io.edgebid.client.CityClients;
 import io.edgebid.client.ClientTransport;
 import io.edgebid.client.SiteAccess;
 import io.edgebid.client.SiteClient;
@@ -30,11 +31,12 @@ public final class Dashboard implements AutoCloseable {
             Map<String, SiteAction> actionsByLabel)
             throws IOException {
         Map<SiteLocation, SiteClient> clients = new LinkedHashMap<>();
+        CityClients cityClients = new CityClients(transport, city, sites);
         for (SiteAccess access : sites) {
             ClientConfig.Site site = city.getSite(requireNonNull(access.site()));
             clients.put(
                     new SiteLocation(site.id(), site.district(), site.latitude(), site.longitude()),
-                    new SiteClient(transport, access));
+                    cityClients.createClient(site.id()));
         }
         monitor = new CityMonitor(city.name(), clients);
         try {

@@ -61,16 +61,26 @@ public final class GatewayServer implements AutoCloseable {
     private final Channel httpListener;
     private final String baseUrl;
 
-    /** Listens at once, and serves once the site answers. The configuration's paths start at {@code baseDirectory}. */
-    public GatewayServer(GatewayConfig config, Path baseDirectory, SiteAccess access, SecretReader secrets)
+    /**
+     * Listens at once, and serves once the site answers. The configuration's paths start at {@code baseDirectory}.
+     *
+     * @param sites the gateway's own, and then its failover witnesses
+     */
+    public GatewayServer(GatewayConfig config, Path baseDirectory, List<SiteAccess> sites, SecretReader secrets)
             throws IOException {
+        SiteAccess access = sites.getFirst();
         SslContext tls = createServerTls(config.tls(), baseDirectory, secrets);
         List<String> nodeHosts = access.nodeUrls().stream().map(URI::getHost).toList();
         TaskDialer dialer = new TaskDialer(
                 config.site(),
                 readPeers(config, baseDirectory, secrets),
                 nodeHosts.stream().allMatch(Hosts::isLoopback));
-        SiteClient site = new SiteClient(transport, access);
+        SiteClient origin = new SiteClient(transport, access);
+        List<SiteClient> witnesses = sites.stream()
+                .skip(1)
+                .map(witness -> new SiteClient(transport, witness))
+                .toList();
+        SiteClient site = witnesses.isEmpty() ? origin : origin.withFailoverWitnesses(config.site(), witnesses);
         directory = new TaskDirectory(site);
         GatewayMetrics metrics = new GatewayMetrics();
         metrics.registerGauge("site_reachable", "1 while the site answers.", () -> directory.isCurrent() ? 1 : 0);

@@ -14,6 +14,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Timeout;
@@ -46,12 +47,17 @@ abstract class AbstractGatewayTest {
     }
 
     /** {@code settings} are further lines of its YAML file. */
-    GatewayServer startGateway(String siteToken, String settings) throws IOException {
+    GatewayServer startGateway(String siteToken, String settings, FakeSite... witnesses) throws IOException {
         Path file = Files.writeString(
                 directory.resolve("gateway.yaml"),
                 "version: 1\nclient_file: unused\nsite: a\nlisten: 127.0.0.1:0\n" + settings);
         GatewayServer gateway = new GatewayServer(
-                GatewayConfig.readConfig(file), directory, site.createAccess(siteToken), Files::readString);
+                GatewayConfig.readConfig(file),
+                directory,
+                Stream.concat(Stream.of(site), Stream.of(witnesses))
+                        .map(each -> each.createAccess(siteToken))
+                        .toList(),
+                Files::readString);
         resources.add(gateway);
         gateway.getReadiness().join();
         return gateway;

@@ -50,6 +50,27 @@ class TcpAddressTest extends AbstractGatewayTest {
         }
     }
 
+    @Test
+    void addressesFollowATakeoverAndKeepTheTasksThatTheWitnessDoesNotKnow() throws Exception {
+        FakeSite witness = new FakeSite();
+        resources.add(witness);
+        site.markReady(TASK, "a", 1, "127.0.0.1:" + startExecution('A'), true);
+        site.markReady("ordinary", "a", 1, "127.0.0.1:" + startExecution('C'), true);
+        GatewayServer gateway =
+                startGateway("token", "tcp_addresses: {gate-7: '127.0.0.1:0', ordinary: '127.0.0.1:0'}\n", witness);
+        Socket early = connectToTask(gateway);
+        assertThat(early.getInputStream().read()).isEqualTo('A');
+
+        site.close();
+        witness.markReady(TASK, "a", 2, "127.0.0.1:" + startExecution('B'), false);
+
+        assertThat(early.getInputStream().read()).isEqualTo(-1);
+        assertThat(connectToTask(gateway).getInputStream().read()).isEqualTo('B');
+        try (Socket ordinary = new Socket(InetAddress.getLoopbackAddress(), gateway.getTcpPort("ordinary"))) {
+            assertThat(ordinary.getInputStream().read()).isEqualTo('C');
+        }
+    }
+
     @ParameterizedTest
     @ValueSource(strings = {"a", "b"})
     void largeStreamAndItsEndArriveInBothDirections(String hostSite) throws Exception {

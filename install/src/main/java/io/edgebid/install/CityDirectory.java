@@ -67,7 +67,7 @@ public record CityDirectory(Path root) {
                     InventoryChange.compareMembers(state.inventory().listMembers(), inventory.listMembers(), replaced);
             if (!force) {
                 change.checkSafety(state, inventory);
-                new RemovalCheck(new MachineSurvey(this, state), change.listRevoked()).checkSites();
+                new RemovalCheck(new MachineSurvey(this, state), change.listRevoked()).checkSites(inventory);
             }
             CityState next = state.applyInventory(inventory, change.listRevoked());
             return change.withChanged(writeFiles(

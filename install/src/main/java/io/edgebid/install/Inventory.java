@@ -10,6 +10,7 @@ import static java.util.Objects.requireNonNullElse;
 import io.edgebid.api.json.Json;
 import io.edgebid.api.json.VersionedFiles;
 import io.edgebid.core.model.Directory;
+import io.edgebid.core.model.FailoverTable;
 import io.edgebid.core.model.NodeId;
 import io.edgebid.core.model.Site;
 import io.edgebid.core.model.SitePolicy;
@@ -17,6 +18,7 @@ import io.edgebid.node.config.ProcessExecutorConfig;
 import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -48,8 +50,8 @@ public record Inventory(
     private static final Map<String, Double> DEFAULT_POLICY = Map.of("high_watermark", 0.9);
 
     /** As an absent key, an empty one of these would silently lift a restriction or describe other machines. */
-    private static final Set<String> NON_NULL_KEYS =
-            Set.of("served_origins", "origin_fractions", "devices", "count", "type", "machine_type");
+    private static final Set<String> NON_NULL_KEYS = Set.of(
+            "inherited_origins", "served_origins", "origin_fractions", "devices", "count", "type", "machine_type");
 
     public Inventory {
         checkPattern("user", user, "[A-Za-z_][\\w-]{0,30}", "a user name");
@@ -77,13 +79,11 @@ public record Inventory(
 
     /** A misspelled id would shut its site out, or lift its cap. */
     private static void checkNamedOrigins(List<SiteEntry> sites, @Nullable SitePolicy cityPolicy) {
-        Set<String> siteIds = sites.stream().map(SiteEntry::id).collect(Collectors.toSet());
+        Set<String> siteIds = sites.stream().map(SiteEntry::id).collect(Collectors.toCollection(HashSet::new));
+        List<FailoverTable> tables = listFailoverTables(sites, cityPolicy);
+        FailoverLayout.checkTables(tables, siteIds);
+        tables.forEach(table -> siteIds.add(table.origin()));
         for (SiteEntry site : sites) {
-            List<String> witnesses = site.resolvePolicy(cityPolicy).listFailoverWitnesses();
-            if (!siteIds.containsAll(witnesses) || witnesses.contains(site.id())) {
-                throw new IllegalArgumentException("policy of site " + site.id()
-                        + ": failover_witnesses must name other sites of the city, got " + witnesses);
-            }
             for (String origin : site.resolvePolicy(cityPolicy).listNamedOrigins()) {
                 if (!siteIds.contains(origin)) {
                     throw new IllegalArgumentException("policy of site " + site.id()
@@ -94,10 +94,21 @@ public record Inventory(
         }
     }
 
+    List<FailoverTable> listFailoverTables() {
+        return listFailoverTables(sites, policy);
+    }
+
+    private static List<FailoverTable> listFailoverTables(List<SiteEntry> sites, @Nullable SitePolicy cityPolicy) {
+        return sites.stream()
+                .flatMap(site -> site.resolvePolicy(cityPolicy).listFailoverTables(site.id()).stream())
+                .toList();
+    }
+
     public static Inventory read(Path file) {
         Inventory inventory = VersionedFiles.read(file, Inventory.class, VERSION);
         VersionedFiles.rejectNullValues(file, NON_NULL_KEYS::contains);
         VersionedFiles.validateContent(file, inventory::checkExecution);
+        VersionedFiles.validateContent(file, new FailoverLayout(inventory)::checkDistricts);
         return inventory;
     }
 

@@ -67,7 +67,14 @@ public record InventoryChange(List<String> added, List<String> removed, List<Str
         Set<String> revoked = listRevoked();
         Set<String> siteIds =
                 after.sites().stream().map(Inventory.SiteEntry::id).collect(toSet());
+        new FailoverLayout(after).checkChange(before.inventory());
         for (Inventory.SiteEntry site : before.inventory().sites()) {
+            // That key says that the site is gone, so its witnesses are checked although it leaves.
+            if (!siteIds.contains(site.id())
+                    && after.listFailoverTables().stream()
+                            .anyMatch(table -> table.origin().equals(site.id()))) {
+                continue;
+            }
             if (!siteIds.contains(site.id())) {
                 throw new IllegalArgumentException("the inventory no longer has site " + site.id()
                         + ": to revoke its certificates and delete its tokens, stop it first and pass --force");

@@ -29,6 +29,7 @@ public final class LayoutWarnings {
                         .formatted(site.id(), size.getVoterCount(), size.getFailureTolerance()));
             }
         }
+        warnings.addAll(new FailoverLayout(inventory).listWarnings());
         return warnings;
     }
 }

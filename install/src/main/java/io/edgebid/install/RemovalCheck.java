@@ -16,14 +16,16 @@ import org.jspecify.annotations.Nullable;
  */
 record RemovalCheck(MachineSurvey survey, Set<String> revoked) {
 
-    void checkSites() throws IOException {
+    void checkSites(Inventory next) throws IOException {
+        List<String> keptSiteIds =
+                next.sites().stream().map(Inventory.SiteEntry::id).toList();
         Inventory inventory = survey.state().inventory();
         for (Inventory.SiteEntry site : inventory.sites()) {
             List<Member> members = inventory.listMembers(site);
             List<Member> remaining = members.stream()
                     .filter(member -> !revoked.contains(member.getName()))
                     .toList();
-            if (remaining.size() < members.size()) {
+            if (remaining.size() < members.size() && keptSiteIds.contains(site.id())) {
                 checkRemaining(site.id(), remaining, GroupSize.forNodeCount(members.size()));
             }
         }

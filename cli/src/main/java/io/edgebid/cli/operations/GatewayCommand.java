@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
@@ -65,8 +66,8 @@ public final class GatewayCommand implements Callable<Integer> {
         GatewayConfig config = readConfig();
         Path baseDirectory = configFile == null ? Path.of("") : configFile.resolveSibling("");
         ClientConfig city = ClientConfig.read(baseDirectory.resolve(config.clientFile()));
-        SiteAccess access = SiteOptions.readSite(city, city.getSite(config.site()));
-        try (GatewayServer gateway = new GatewayServer(config, baseDirectory, access, SecretFiles::readSecret)) {
+        List<SiteAccess> sites = SiteOptions.readSiteAndWitnesses(city, config.site());
+        try (GatewayServer gateway = new GatewayServer(config, baseDirectory, sites, SecretFiles::readSecret)) {
             Runtime.getRuntime().addShutdownHook(new Thread(() -> gateway.drainRequests(DRAIN_TIMEOUT)));
             spec.commandLine().getErr().println("Connecting to site " + config.site() + ".");
             CompletableFuture.anyOf(gateway.getReadiness(), gateway.getCompletion())

@@ -10,8 +10,8 @@ import io.edgebid.api.TaskKind;
 import io.edgebid.api.TaskSubmission;
 import io.edgebid.cli.output.TerminalText;
 import io.edgebid.cli.site.FleetChange.Action;
+import io.edgebid.client.CityClients;
 import io.edgebid.client.ClientTransport;
-import io.edgebid.client.SiteAccess;
 import io.edgebid.client.SiteClient;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -165,29 +165,33 @@ public final class ApplyCommand extends ClientCommand {
     private Map<String, SiteReconciler> createReconcilers(ClientTransport transport) throws IOException {
         Map<String, SiteClient> clients = new TreeMap<>();
         String onlySite = null;
-        Map<String, SiteAccess> accessBySite = new TreeMap<>();
+        CityClients city = null;
         ClientConfig config = siteOptions.findConfig();
         Predicate<String> isSite = id -> config != null
                 && config.sites().stream().anyMatch(site -> site.id().equals(id));
-        if (siteOptions.findCity() == null) {
+        if (config == null || siteOptions.findCity() == null) {
             SiteClient client = connectToSite(transport);
-            onlySite = client.getSite().join().id();
+            onlySite = Objects.requireNonNullElseGet(
+                    siteOptions.findConfiguredSite(),
+                    () -> client.getSite().join().id());
             clients.put(onlySite, client);
             // The entry of a mistyped site would be skipped, and its task pruned.
             isSite = isSite.or(onlySite::equals).or(id -> isInDirectory(client, id));
         } else {
-            siteOptions.listSites().forEach(access -> accessBySite.put(access.site(), access));
+            city = new CityClients(transport, config, siteOptions.listSites());
         }
         Map<String, Map<String, TaskSubmission>> tasksBySite = FleetFile.readTasks(file, isSite, onlySite);
         Semaphore permits = new Semaphore(MAX_OPEN_REQUEST_COUNT, /* fair= */ true);
         Map<String, SiteReconciler> sites = new TreeMap<>();
-        tasksBySite.forEach((site, tasks) -> {
-            SiteAccess access = accessBySite.get(site);
-            SiteClient client = access == null ? clients.get(site) : new SiteClient(transport, access);
+        for (var entry : tasksBySite.entrySet()) {
+            String site = entry.getKey();
+            SiteClient client = city == null ? clients.get(site) : city.createClient(site);
             if (client != null) {
-                sites.put(site, new SiteReconciler(site, client, tasks, new SiteCaller(permits, SILENCE_TIMEOUT)));
+                sites.put(
+                        site,
+                        new SiteReconciler(site, client, entry.getValue(), new SiteCaller(permits, SILENCE_TIMEOUT)));
             }
-        });
+        }
         return sites;
     }
 

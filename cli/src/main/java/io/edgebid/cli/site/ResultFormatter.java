@@ -1,5 +1,7 @@
 package io.edgebid.cli.site;
 
+import static java.util.Objects.requireNonNullElse;
+
 import io.edgebid.api.GuestListing;
 import io.edgebid.api.HoldListing;
 import io.edgebid.api.MachineListing;
@@ -179,6 +181,12 @@ final class ResultFormatter {
                         Map.entry("quarantined slots", site.quarantinedSlotCount()))
                 .filter(count -> count.getValue() > 0)
                 .forEach(count -> problems.add(count.getKey() + ": " + count.getValue()));
+        for (SiteStatus.FailoverTable table :
+                requireNonNullElse(site.failoverTables(), List.<SiteStatus.FailoverTable>of())) {
+            if (table.acting() != table.home()) {
+                problems.add((table.acting() ? "acts" : "does not act") + " for " + table.origin());
+            }
+        }
         return problems.toString();
     }
 

@@ -1,5 +1,6 @@
 package io.edgebid.cli.site;
 
+import io.edgebid.api.ClientConfig;
 import io.edgebid.api.ExitCodes;
 import io.edgebid.api.RecoveryAnswer;
 import io.edgebid.api.RecoveryLoss;
@@ -76,7 +77,7 @@ public final class SiteCommand {
     static final class Remove extends ClientCommand {
         static final String EXAMPLE = "  edgebid site remove site-007 --force --dir runs/city --site site-000";
         static final String RISK =
-                "Removal drops the tasks that the removed site sent here, and restarts the tasks sent there."
+                "Removal drops the tasks that the removed site sent here, except its failover tasks, and restarts the tasks sent there."
                         + " If the removed site is still running, tasks can run twice.";
 
         @Parameters(paramLabel = "STOPPED_SITE", description = "Id of the site that is permanently stopped.")
@@ -88,6 +89,7 @@ public final class SiteCommand {
         @Override
         protected int runCommand(ClientTransport transport) throws IOException {
             requireConfirmation(force, RISK);
+            printInheritance();
             if (siteOptions.findCity() != null) {
                 List<SiteAccess> otherSites = siteOptions.listSites().stream()
                         .filter(site -> !stoppedSite.equals(site.site()))
@@ -97,6 +99,18 @@ public final class SiteCommand {
             }
             printResult(connectToSite(transport).removeSite(stoppedSite).join(), ResultFormatter::formatSite);
             return ExitCodes.SUCCESS;
+        }
+
+        private void printInheritance() {
+            ClientConfig config = siteOptions.findConfig();
+            for (ClientConfig.Site site : config == null ? List.<ClientConfig.Site>of() : config.sites()) {
+                if (site.id().equals(stoppedSite) && site.failoverWitnesses() != null) {
+                    printDiagnostic(
+                            ("Its failover tasks run on. To keep them when it leaves the inventory, give another"
+                                            + " site the policy 'inherited_origins: {%s: %s}'.")
+                                    .formatted(stoppedSite, site.failoverWitnesses()));
+                }
+            }
         }
     }
 }

@@ -1,12 +1,14 @@
 package io.edgebid.cli.site;
 
 import io.edgebid.api.ClientConfig;
+import io.edgebid.client.CityClients;
 import io.edgebid.client.ClientTransport;
 import io.edgebid.client.SiteAccess;
 import io.edgebid.client.SiteClient;
 import io.edgebid.node.config.SecretFiles;
 import java.io.IOException;
 import java.net.URI;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -71,21 +73,31 @@ public final class SiteOptions {
         if (findCity() != null) {
             throw new IllegalArgumentException("--site is required; 'edgebid status' lists the sites of --dir");
         }
-        SiteClient client = new SiteClient(transport, listSites().getFirst());
         ClientConfig config = findConfig();
-        List<String> witnesses =
-                config == null || site == null ? null : config.getSite(site).failoverWitnesses();
-        if (config == null || site == null || witnesses == null) {
-            return client;
-        }
-        List<SiteClient> witnessClients = new ArrayList<>();
-        // An operator may have given this client only some of the sites.
+        return config == null || site == null
+                ? new SiteClient(transport, listSites().getFirst())
+                : new CityClients(transport, config, readSiteAndWitnesses(config, site)).createClient(site);
+    }
+
+    /** Returns {@code --site} if {@code --dir} is given too, else null. */
+    @Nullable
+    String findConfiguredSite() {
+        return urls.isEmpty() ? site : null;
+    }
+
+    /** Reads that site first, and then those of its failover witnesses that the operator has given to this client. */
+    public static List<SiteAccess> readSiteAndWitnesses(ClientConfig config, String siteId) throws IOException {
+        ClientConfig.Site origin = config.getSite(siteId);
+        List<SiteAccess> sites = new ArrayList<>(List.of(readSite(config, origin)));
         for (ClientConfig.Site entry : config.sites()) {
-            if (witnesses.contains(entry.id())) {
-                witnessClients.add(new SiteClient(transport, readSite(config, entry)));
+            // A gateway's host may have only its own site's token.
+            if (origin.failoverWitnesses() != null
+                    && origin.failoverWitnesses().contains(entry.id())
+                    && Files.exists(Path.of(entry.tokenFile()))) {
+                sites.add(readSite(config, entry));
             }
         }
-        return client.withFailoverWitnesses(site, witnessClients);
+        return sites;
     }
 
     /** Returns {@code --site} if no certificate shows that {@code --url} leads there, else null. */

@@ -11,6 +11,7 @@ import io.edgebid.api.ProblemType;
 import io.edgebid.api.PromoteRequest;
 import io.edgebid.api.TaskEvent;
 import io.edgebid.api.TaskKind;
+import io.edgebid.api.TaskListing;
 import io.edgebid.api.TaskState;
 import io.edgebid.api.TaskStatus;
 import io.edgebid.api.TaskSubmission;
@@ -58,7 +59,9 @@ record SiteReconciler(
     /** Lists the cancellations of undeclared tasks of {@code prunedKinds}, and then the other changes. */
     List<PlannedChange> planChanges(Set<TaskKind> prunedKinds) {
         // Connects first, so that the handshake does not use up a request's 2 s.
-        var _ = caller.callSite(_ -> client.getHealth(), _ -> true);
+        var _ = client.hasFailoverWitnesses()
+                ? client.getHealth().exceptionally(_ -> null).join()
+                : caller.callSite(_ -> client.getHealth(), _ -> true);
         List<DiffAnswer.Diff> diffs = new ArrayList<>();
         for (List<TaskSubmission> batch : splitIntoBatches()) {
             diffs.addAll(
@@ -151,8 +154,17 @@ record SiteReconciler(
 
     @Override
     public Map<String, TaskStatus> getStatuses(List<String> taskIds) {
-        List<TaskStatus> statuses = taskIds.size() > MAX_SINGLE_QUERY_COUNT
-                ? caller.callSite(_ -> client.listTasks(), _ -> true)
+        TaskListing listing = taskIds.size() > MAX_SINGLE_QUERY_COUNT
+                ? caller.callSite(_ -> client.getTaskListing(), _ -> true)
+                : null;
+        // A task that an incomplete listing lacks may still exist.
+        List<TaskStatus> statuses = listing != null
+                        && (listing.incomplete() == null
+                                || listing.tasks().stream()
+                                        .map(TaskStatus::id)
+                                        .collect(Collectors.toSet())
+                                        .containsAll(taskIds))
+                ? listing.tasks()
                 : Concurrently.mapAll(taskIds, this::findTask).stream()
                         .flatMap(Optional::stream)
                         .toList();

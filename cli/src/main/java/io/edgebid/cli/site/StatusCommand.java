@@ -56,9 +56,12 @@ public final class StatusCommand extends QueryCommand {
         if (taskId != null) {
             printResult(client.getTask(taskId).join(), ResultFormatter::formatTask);
         } else if (listsTasks) {
-            printResult(
-                    new TaskListing(client.listTasks().join(), null),
-                    listing -> ResultFormatter.formatTasks(listing.tasks()));
+            TaskListing listing = client.getTaskListing().join();
+            printResult(listing, _ -> ResultFormatter.formatTasks(listing.tasks()));
+            if (listing.incomplete() != null) {
+                printDiagnostic(
+                        "warning: the listing is incomplete, since the site or its acting origin does not answer");
+            }
         } else if (listsGuests) {
             printResult(new GuestListing(client.listGuests().join(), null), ResultFormatter::formatGuests);
         } else if (listsHolds) {

@@ -11,6 +11,7 @@ import io.edgebid.core.proto.EventQuery;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 
 /**
  * Answers queries for events, and holds a stream's query until an event matches. Like every reply, a page leaves only
@@ -27,11 +28,17 @@ final class EventQueries {
     private final Map<RequestTable.Caller, EventQuery> waitingQueries = new LinkedHashMap<>();
 
     private long reviewedCount;
+    private BooleanSupplier isOmittingTasks = () -> false;
 
     EventQueries(LeaderContext context, EventWriter recorder, RequestTable requests) {
         this.context = context;
         this.recorder = recorder;
         this.requests = requests;
+    }
+
+    /** {@code check} tells whether the site's events lack those of failover tasks now. */
+    void setOmissionCheck(BooleanSupplier check) {
+        isOmittingTasks = check;
     }
 
     void handleQuery(RequestTable.Caller caller, EventQuery query, long firstSentNanos) {
@@ -61,7 +68,11 @@ final class EventQueries {
             waitingQueries.remove(caller);
             // A deposed leader would take its successor's cursor for a gap.
             context.requireLeadership();
-            requests.sendReply(caller, ClientReply.newBuilder().setEvents(page).build());
+            requests.sendReply(
+                    caller,
+                    ClientReply.newBuilder()
+                            .setEvents(page.toBuilder().setIncomplete(isOmittingTasks.getAsBoolean()))
+                            .build());
         } else {
             waitingQueries.put(caller, query.toBuilder().setAfter(page.getEnd()).build());
         }

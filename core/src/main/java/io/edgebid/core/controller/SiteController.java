@@ -96,10 +96,10 @@ public final class SiteController implements OriginController {
                 unixMillisClock);
         this.components = new Components(context, policy, inherited.getPeersList(), quorum, unixMillisClock);
         components.workers.inheritNodesWithoutStateStore(inherited.getNodesWithoutStateStoreList());
-        this.failover = new FailoverTables(
-                context, this, components.router, quorum, components.eventWriter, components.requests);
+        this.failover = new FailoverTables(context, this, components.router, quorum, components.eventWriter);
         this.dispatcher = new MessageDispatcher(context, components, failover);
-        this.views = new SiteViews(context, components, quorum);
+        this.views = new SiteViews(context, components, quorum, failover);
+        components.eventQueries.setOmissionCheck(failover.getRequestRouter()::isOmittingTasks);
         this.requestHandler = new RequestHandler(context, components, views);
         this.notifier = new LeaderNotifier(context, components, inherited.getReady());
 
@@ -128,6 +128,11 @@ public final class SiteController implements OriginController {
     @Override
     public Origin getOrigin() {
         return components.origin;
+    }
+
+    @Override
+    public RequestTable getRequests() {
+        return components.requests;
     }
 
     @Override
@@ -383,6 +388,12 @@ public final class SiteController implements OriginController {
         components.quarantines.start();
         components.supervisor.start();
         components.prober.start();
+        for (String origin : List.copyOf(context.getLedger().getReservations().listHostedOrigins())) {
+            // No site can act for that table any more.
+            if (TableIds.isTable(origin) && !context.getDirectory().containsOrigin(origin)) {
+                components.host.removeSite(origin);
+            }
+        }
         dispatcher.endTransaction();
         deferredInputs.forEach(this::runWhenWorkersKnown);
         deferredInputs.clear();

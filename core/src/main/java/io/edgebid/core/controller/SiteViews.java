@@ -1,5 +1,6 @@
 package io.edgebid.core.controller;
 
+import io.edgebid.core.failover.FailoverTables;
 import io.edgebid.core.leader.LeaderContext;
 import io.edgebid.core.ledger.Capacity;
 import io.edgebid.core.ledger.ReservationTable;
@@ -49,7 +50,7 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Answers the API's reads from the leader's ledger. */
-record SiteViews(LeaderContext context, Components components, Quorum quorum) {
+record SiteViews(LeaderContext context, Components components, Quorum quorum, FailoverTables failover) {
     /** In rows. Bounds the time for which one listing blocks the leader. */
     private static final int MAX_PAGE_SIZE = 2000;
 
@@ -124,42 +125,42 @@ record SiteViews(LeaderContext context, Components components, Quorum quorum) {
         Capacity capacity = context.getLedger().getCapacity();
         TaskCounts counts = context.getLedger().getTasks().getCounts();
         int machineCount = context.getSite().machines().size();
-        return ClientReply.newBuilder()
-                .setSite(SiteView.newBuilder()
-                        .setId(context.getSiteId())
-                        .setDistrict(context.getSite().district())
-                        .putAllPolicy(describePolicy(context.getSite().policy()))
-                        .putAllOriginFractions(context.getSite().policy().resolveOriginFractions())
-                        .setOriginLeaseRequired(context.getSite().policy().requiresOriginLease())
-                        .setFailover(context.getSite().requiresFailover(TaskSpec.getDefaultInstance()))
-                        .setLeader(context.getNode().index())
-                        .addAllVoters(quorum.getVoters())
-                        .setFailureTolerance(quorum.getFailureTolerance())
-                        .setRackTolerance(quorum.getRackTolerance())
-                        .setCapacity(toView(capacity.getTotal()))
-                        .setCommitted(toView(capacity.getCommitted()))
-                        .setHeld(toView(capacity.getHeld()))
-                        .setMachineCount((int) context.getSite().machines().stream()
-                                .filter(Machine::isPresent)
-                                .count())
-                        .setAvailableMachineCount((int) IntStream.range(0, machineCount)
-                                .filter(components.workers::isAvailable)
-                                .count())
-                        .setPendingTaskCount(counts.getPendingCount())
-                        .setFailingTaskCount(counts.getFailingCount())
-                        .setUnreachableTaskCount(counts.getUnreachableCount())
-                        .setDelayedMoveCount(counts.getDelayedCount())
-                        .setQuarantinedMachineCount((int) capacity.listMachineHealth().stream()
-                                .filter(MachineHealth::getQuarantined)
-                                .count())
-                        .setQuarantinedSlotCount(capacity.listMachineHealth().stream()
-                                .mapToInt(health -> listQuarantinedSlots(health).size())
-                                .sum())
-                        .setOverloadedServerCount(components.models.countOverloadedServers())
-                        .putAllWarmRoom(components.models.listWarmRoom())
-                        .setDrainState(describeDrain(capacity.getDrainState()))
-                        .setShedding(components.shedding.isShedding()))
-                .build();
+        SiteView.Builder site = SiteView.newBuilder()
+                .setId(context.getSiteId())
+                .setDistrict(context.getSite().district())
+                .putAllPolicy(describePolicy(context.getSite().policy()))
+                .putAllOriginFractions(context.getSite().policy().resolveOriginFractions())
+                .setOriginLeaseRequired(context.getSite().policy().requiresOriginLease())
+                .setFailover(context.getSite().requiresFailover(TaskSpec.getDefaultInstance()))
+                .setLeader(context.getNode().index())
+                .addAllVoters(quorum.getVoters())
+                .setFailureTolerance(quorum.getFailureTolerance())
+                .setRackTolerance(quorum.getRackTolerance())
+                .setCapacity(toView(capacity.getTotal()))
+                .setCommitted(toView(capacity.getCommitted()))
+                .setHeld(toView(capacity.getHeld()))
+                .setMachineCount((int) context.getSite().machines().stream()
+                        .filter(Machine::isPresent)
+                        .count())
+                .setAvailableMachineCount((int) IntStream.range(0, machineCount)
+                        .filter(components.workers::isAvailable)
+                        .count())
+                .setPendingTaskCount(counts.getPendingCount())
+                .setFailingTaskCount(counts.getFailingCount())
+                .setUnreachableTaskCount(counts.getUnreachableCount())
+                .setDelayedMoveCount(counts.getDelayedCount())
+                .setQuarantinedMachineCount((int) capacity.listMachineHealth().stream()
+                        .filter(MachineHealth::getQuarantined)
+                        .count())
+                .setQuarantinedSlotCount(capacity.listMachineHealth().stream()
+                        .mapToInt(health -> listQuarantinedSlots(health).size())
+                        .sum())
+                .setOverloadedServerCount(components.models.countOverloadedServers())
+                .putAllWarmRoom(components.models.listWarmRoom())
+                .setDrainState(describeDrain(capacity.getDrainState()))
+                .setShedding(components.shedding.isShedding());
+        failover.describeTables(site);
+        return ClientReply.newBuilder().setSite(site).build();
     }
 
     /** The ledger keeps the drain of a removed machine, since this leader's directory may be the outdated one. */

@@ -10,9 +10,12 @@ import io.edgebid.core.model.Timing;
 import io.edgebid.core.origin.RequestTable.Caller;
 import io.edgebid.core.peer.EnvelopeRouter;
 import io.edgebid.core.peer.Peer;
+import io.edgebid.core.proto.Answer;
 import io.edgebid.core.proto.ClientReply;
 import io.edgebid.core.proto.ClientRequest;
 import io.edgebid.core.proto.Event;
+import io.edgebid.core.proto.EventDetails;
+import io.edgebid.core.proto.EventKind;
 import io.edgebid.core.proto.ForwardedReply;
 import io.edgebid.core.proto.ForwardedRequest;
 import io.edgebid.core.proto.Frame;
@@ -24,6 +27,7 @@ import io.edgebid.core.proto.TableReply;
 import io.edgebid.core.proto.TableRoundTrips;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.LongSupplier;
@@ -59,13 +63,12 @@ final class ActingOrigin {
                 .build());
         this.controller = siteController.createTableController(table, peers);
         this.replicator = new TableReplicator(site, lease, won.getVersion(), won.getRows());
-        this.changes = new ChangeTracker(table, replicator, inherited, site.getSiteId());
-        this.takeover = new Takeover(table, controller.getOrigin(), inherited);
-        controller.getPeers().getPeer(lease.getOrigin()).getRtt().pinRtt(0);
-        if (isAtHome()
-                && !site.isLocal(inherited.header().getActingSite())
-                && !inherited.tasks().isEmpty()) {
-            siteEvents.appendGap();
+        this.changes = new ChangeTracker(table, replicator, inherited);
+        this.takeover = new Takeover(table, controller.getOrigin(), controller.getRequests(), inherited);
+        controller.getPeers().getPeer(table.getHomeSiteId()).getRtt().pinRtt(0);
+        // Also after a change of the leader: the events of its predecessor's last changes may not have committed.
+        if (isAtHome() && !inherited.tasks().isEmpty()) {
+            siteEvents.appendEvent(EventKind.EVENT_KIND_GAP, "", EventDetails.newBuilder());
         }
         if (!isAtHome()) {
             inherited
@@ -85,9 +88,20 @@ final class ActingOrigin {
         return table.getLedger();
     }
 
+    /** Returns whether the table has that task, or an answer under that key. */
+    boolean containsRequest(String taskId, String idempotencyKey) {
+        return containsTask(taskId) || getLedger().getOutcomes().findByKey(idempotencyKey) != null;
+    }
+
     boolean containsTask(String taskId) {
         return getLedger().getTasks().findById(taskId) != null
                 || controller.getOrigin().isSearching(taskId);
+    }
+
+    /** Returns whether a host that has not listed its tasks may have carried out {@code request} for an earlier acting origin. */
+    boolean mayHaveBeenConfirmed(ClientRequest request) {
+        return takeover.isUnadopted(request.hasOffloadTaskId() ? request.getOffloadTaskId() : request.getRecallTaskId())
+                && getLedger().getOutcomes().findByKey(request.getIdempotencyKey()) == null;
     }
 
     /** Requests first wait for the hosts' listings, so that a change of the leader shows no running task as pending. */
@@ -116,7 +130,7 @@ final class ActingOrigin {
                 firstSentNanos + request.getAgeNanos());
     }
 
-    /** Pass the reply, or one that is derived from it, to {@link #sendReply}. */
+    /** The reply must wait for {@link #runWhenReadIsStored}. */
     ClientReply executeBulkRequest(ClientRequest request) {
         advanceTime();
         ClientReply reply = controller.executeBulkRequest(request);
@@ -124,9 +138,15 @@ final class ActingOrigin {
         return reply;
     }
 
-    void sendReply(Caller caller, ClientReply reply) {
+    /** Runs {@code action} once the witnesses have every binding change that a read has shown so far. */
+    void runWhenReadIsStored(Runnable action) {
+        runWhenStored(changes.getBindingSequenceNumber(), action);
+    }
+
+    private void sendReply(Caller caller, ClientReply reply, Map<Answer, Long> earlyAnswers) {
+        Answer answer = reply.getAnswer();
         long sequenceNumber = reply.hasAnswer()
-                ? changes.getBindingSequenceNumber(reply.getAnswer().getTaskId())
+                ? earlyAnswers.getOrDefault(answer, changes.getBindingSequenceNumber(answer.getTaskId()))
                 : changes.getBindingSequenceNumber();
         runWhenStored(sequenceNumber, () -> {
             site.requireLeadership();
@@ -184,7 +204,7 @@ final class ActingOrigin {
     }
 
     private boolean isAtHome() {
-        return site.isLocal(lease.getOrigin());
+        return site.isLocal(table.getHomeSiteId());
     }
 
     private void advanceTime() {
@@ -201,7 +221,7 @@ final class ActingOrigin {
         List<LedgerRecord> records = output.getEntries().stream()
                 .flatMap(entry -> entry.records().stream())
                 .toList();
-        changes.handleRecords(records);
+        Map<Answer, Long> earlyAnswers = changes.handleRecords(records);
         for (LedgerRecord record : records) {
             if (record.hasAppendEvent() && isAtHome()) {
                 Event event = record.getAppendEvent();
@@ -217,7 +237,7 @@ final class ActingOrigin {
         for (Output.NodeFrame frame : output.getNodeFrames()) {
             if (frame.frame().hasReply()) {
                 ForwardedReply reply = frame.frame().getReply();
-                sendReply(new Caller(frame.node(), reply.getCallId()), reply.getReply());
+                sendReply(new Caller(frame.node(), reply.getCallId()), reply.getReply(), earlyAnswers);
             }
         }
     }
@@ -237,8 +257,11 @@ final class ActingOrigin {
                         message.getSuspend().getAttempt().getTaskId());
             // A successor learns the effect of these from the host.
             case LEASE_GRANT, PREPARE, CHECKPOINT_REQUEST, MOVE_NOTICE -> 0;
-            default -> changes.getBindingSequenceNumber();
+            default -> changes.getHeaderSequenceNumber();
         };
+        if (message.hasConfirm() && !site.isLocal(host)) {
+            changes.recordConfirm(message.getConfirm());
+        }
         Runnable send = () -> table.getSendableMessages().add(host, message);
         runWhenStored(sequenceNumber, leadershipRequired ? () -> site.runAfterCommit(send) : send);
     }

@@ -96,6 +96,13 @@ final class AuthorityLease {
                 .reduce(0, Math::max);
     }
 
+    /** Counts the verified witnesses that have granted the lease within its duration. */
+    int countWitnesses() {
+        return (int) linksBySite.values().stream()
+                .filter(link -> link.isVerified() && context.getAge(link.grantNanos) < DURATION)
+                .count();
+    }
+
     boolean isQuorum(Predicate<Link> condition) {
         int count = 0;
         int verifiedCount = 0;

@@ -38,6 +38,14 @@ final class BulkReplies {
         return merged.build();
     }
 
+    static ClientReply markIncomplete(ClientReply reply) {
+        return reply.hasTasks()
+                ? reply.toBuilder()
+                        .setTasks(reply.getTasks().toBuilder().setIncomplete(true))
+                        .build()
+                : reply;
+    }
+
     private static TaskPage mergePages(TaskPage own, TaskPage failover, int limit) {
         NavigableMap<String, TaskView> tasksById = new TreeMap<>();
         for (TaskPage page : List.of(failover, own)) {

@@ -4,9 +4,10 @@ import io.edgebid.core.leader.LeaderContext;
 import io.edgebid.core.ledger.TaskTable;
 import io.edgebid.core.model.Timing;
 import io.edgebid.core.origin.RequestTable;
+import io.edgebid.core.proto.Answer;
+import io.edgebid.core.proto.Confirm;
 import io.edgebid.core.proto.Generation;
 import io.edgebid.core.proto.LedgerRecord;
-import io.edgebid.core.proto.RequestClass;
 import io.edgebid.core.proto.StoredOutcome;
 import io.edgebid.core.proto.TableHeader;
 import io.edgebid.core.proto.TableRow;
@@ -23,8 +24,10 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Turns the records of a table's controller into rows for the witnesses, and says which sequence number a message must wait for.
- * Only a <em>binding</em> change is waited for: one that a successor could not learn from the hosts. A placement is not binding, so
- * an offload waits for no witness.
+ * A <em>binding</em> change, which a successor could not learn from the hosts, is sent at once and waited for.
+ *
+ * <p>Every answer is binding for what follows it. The answer itself need not wait if a successor would give the same: from the request
+ * that the winner has stored with its confirm, or from the row that left while the winner committed its capacity.
  */
 final class ChangeTracker {
     /** A task's epoch advances this often before a confirm has to wait for a new header. */
@@ -38,13 +41,19 @@ final class ChangeTracker {
     private final Map<String, TaskRecord> sentTasksById = new HashMap<>();
 
     private final SequencedMap<String, Long> checkpointNanosByTaskId = new LinkedHashMap<>();
+    /** The rows to send at the next tick, so that the steps of one move share a write. */
+    private final Set<String> dueTaskIds = new LinkedHashSet<>();
+
     private final SequencedMap<String, Long> outcomeNanosByKey = new LinkedHashMap<>();
     private final Map<String, Long> sequenceNumbersByTaskId = new HashMap<>();
+    /** The idempotency key in each task's latest confirm, if that went to another site and its request is open. */
+    private final Map<String, String> confirmedKeysByTaskId = new HashMap<>();
+
     private TableHeader header;
     private long headerSequenceNumber;
     private long bindingSequenceNumber;
 
-    ChangeTracker(LeaderContext table, TableReplicator replicator, TableRows inherited, String actingSite) {
+    ChangeTracker(LeaderContext table, TableReplicator replicator, TableRows inherited) {
         this.table = table;
         this.replicator = replicator;
         inherited
@@ -56,7 +65,6 @@ final class ChangeTracker {
                         table.getLedger().getTasks().containsLive(task.getSpec().getId()))
                 .forEach(task -> sentTasksById.put(task.getSpec().getId(), task));
         header = inherited.header().toBuilder()
-                .setActingSite(actingSite)
                 .setEpochLimit(table.getLedger().getTasks().getMinimumEpoch() + EPOCH_RESERVE)
                 .build();
         // Once a quorum has this first write of the ballot, it has everything inherited too.
@@ -69,55 +77,83 @@ final class ChangeTracker {
         return bindingSequenceNumber;
     }
 
-    /** The same among the changes on which a command or an answer about this task can depend. */
+    /** Returns that of the latest header, on which every message depends that is not about one task. */
+    long getHeaderSequenceNumber() {
+        return headerSequenceNumber;
+    }
+
+    /** Returns that of the latest change on which a command or an answer about this task can depend. */
     long getBindingSequenceNumber(String taskId) {
         return Math.max(headerSequenceNumber, sequenceNumbersByTaskId.getOrDefault(taskId, 0L));
     }
 
-    /** Takes the records of one output, which the table's ledger has applied. */
-    void handleRecords(List<LedgerRecord> records) {
-        Set<String> taskIds = new LinkedHashSet<>();
-        List<StoredOutcome> outcomes = new ArrayList<>();
+    /** Call it for each confirm to another site than the acting one. */
+    void recordConfirm(Confirm confirm) {
+        String key = confirm.getRequest().getRequest().getIdempotencyKey();
+        confirmedKeysByTaskId.compute(confirm.getAttempt().getTaskId(), (_, _) -> key.isEmpty() ? null : key);
+    }
+
+    /**
+     * Takes the records of one output, which the table's ledger has applied. Returns its answers that a successor would repeat without
+     * their rows, each with the sequence number that it must wait for instead.
+     */
+    Map<Answer, Long> handleRecords(List<LedgerRecord> records) {
+        Map<String, List<StoredOutcome>> outcomesByTaskId = new LinkedHashMap<>();
+        List<TableRow> otherOutcomes = new ArrayList<>();
+        Map<Answer, Long> earlyAnswers = new HashMap<>();
         TableHeader previousHeader = header;
         for (LedgerRecord record : records) {
             switch (record.getChangeCase()) {
-                case PUT_TASK -> taskIds.add(record.getPutTask().getSpec().getId());
-                case REMOVE_TASK_ID -> taskIds.add(record.getRemoveTaskId());
-                case PUT_OUTCOME -> outcomes.add(record.getPutOutcome());
+                case PUT_TASK -> {
+                    outcomesByTaskId.putIfAbsent(record.getPutTask().getSpec().getId(), new ArrayList<>());
+                    reserveEpoch(record.getPutTask().getEpoch());
+                }
+                case REMOVE_TASK_ID -> outcomesByTaskId.putIfAbsent(record.getRemoveTaskId(), new ArrayList<>());
+                case PUT_OUTCOME -> {
+                    StoredOutcome outcome = record.getPutOutcome();
+                    outcomeNanosByKey.putLast(outcome.getIdempotencyKey(), table.getNowNanos());
+                    Answer answer = RequestTable.parseReply(outcome).getAnswer();
+                    if (answer.getTaskId().isEmpty()) {
+                        otherOutcomes.add(TableRows.encodeOutcome(outcome.getIdempotencyKey(), outcome));
+                    } else {
+                        outcomesByTaskId
+                                .computeIfAbsent(answer.getTaskId(), _ -> new ArrayList<>())
+                                .add(outcome);
+                        if (isRepeatable(outcome.getIdempotencyKey(), answer)) {
+                            earlyAnswers.put(answer, getBindingSequenceNumber(answer.getTaskId()));
+                        }
+                    }
+                }
                 case REMOVE_GRANTED_GENERATION_SITE -> closeGenerations();
                 default -> {}
             }
         }
-        List<TableRow> rows = new ArrayList<>();
-        Set<String> boundTaskIds = new LinkedHashSet<>();
-        taskIds.forEach(taskId -> addTask(taskId, rows, boundTaskIds));
-        for (StoredOutcome outcome : outcomes) {
-            rows.add(TableRows.encodeOutcome(outcome.getIdempotencyKey(), outcome));
-            outcomeNanosByKey.putLast(outcome.getIdempotencyKey(), table.getNowNanos());
-            if (outcome.getRequestClass() != RequestClass.REQUEST_CLASS_MOVE
-                    && outcome.getRequestClass() != RequestClass.REQUEST_CLASS_SHED) {
-                boundTaskIds.add(RequestTable.parseReply(outcome).getAnswer().getTaskId());
-            }
-        }
-        boolean headerChanged = !header.equals(previousHeader);
-        if (headerChanged) {
+        if (!header.equals(previousHeader)) {
             // First, since a row may show a task as stopped because its lease is over.
             headerSequenceNumber = replicator.appendRows(List.of(TableRows.encodeHeader(header)));
+            bindingSequenceNumber = headerSequenceNumber;
         }
-        long sequenceNumber = replicator.appendRows(rows);
-        if (headerChanged || !boundTaskIds.isEmpty()) {
-            bindingSequenceNumber = sequenceNumber;
-            boundTaskIds.forEach(taskId -> sequenceNumbersByTaskId.put(taskId, sequenceNumber));
+        outcomesByTaskId.forEach(this::handleTask);
+        if (!otherOutcomes.isEmpty()) {
+            bindingSequenceNumber = replicator.appendRows(otherOutcomes);
         }
+        return earlyAnswers;
     }
 
-    /** Sends the checkpoints that are due, and removes expired outcomes. */
+    /** Sends the rows that are due, and removes expired outcomes. */
     void tick() {
         sequenceNumbersByTaskId.values().removeIf(number -> number <= replicator.getStoredSequenceNumber());
         List<TableRow> rows = new ArrayList<>();
         while (isOldestDue(checkpointNanosByTaskId, CHECKPOINT_INTERVAL)) {
-            String taskId = checkpointNanosByTaskId.firstEntry().getKey();
-            rows.add(encodeTask(taskId, table.getLedger().getTasks().findById(taskId)));
+            dueTaskIds.add(checkpointNanosByTaskId.pollFirstEntry().getKey());
+        }
+        for (String taskId : List.copyOf(dueTaskIds)) {
+            TaskRecord task = table.getLedger().getTasks().findById(taskId);
+            OpenMove open = task == null ? null : OpenMove.findInRow(task);
+            // That row goes with its answer. A successor would take an earlier one for a move that has not started.
+            if (open == null || !open.isStarting()) {
+                rows.add(encodeTask(taskId, task));
+            }
         }
         while (isOldestDue(outcomeNanosByKey, Timing.RETENTION)) {
             rows.add(TableRows.encodeOutcome(outcomeNanosByKey.pollFirstEntry().getKey(), null));
@@ -129,26 +165,51 @@ final class ChangeTracker {
         return !timesNanos.isEmpty() && table.getAge(timesNanos.firstEntry().getValue()) >= ageNanos;
     }
 
-    private void addTask(String taskId, List<TableRow> rows, Set<String> boundTaskIds) {
+    private boolean isRepeatable(String key, Answer answer) {
+        boolean confirmed = confirmedKeysByTaskId.remove(answer.getTaskId(), key);
+        OpenMove sent = findSentMove(answer.getTaskId());
+        return sent == null
+                ? confirmed && answer.getStarted()
+                : sent.isPreparing()
+                        && sent.request().getIdempotencyKey().equals(key)
+                        && sent.deriveAnswer().equals(answer);
+    }
+
+    private @Nullable OpenMove findSentMove(String taskId) {
+        TaskRecord sent = sentTasksById.get(taskId);
+        return sent == null ? null : OpenMove.findInRow(sent);
+    }
+
+    private void reserveEpoch(long epoch) {
+        if (epoch > header.getEpochLimit()) {
+            header = header.toBuilder().setEpochLimit(epoch + EPOCH_RESERVE).build();
+        }
+    }
+
+    private void handleTask(String taskId, List<StoredOutcome> outcomes) {
         TaskRecord task = table.getLedger().getTasks().findById(taskId);
         TaskRecord sent = sentTasksById.get(taskId);
-        if (task != null && task.getEpoch() > header.getEpochLimit()) {
-            header = header.toBuilder()
-                    .setEpochLimit(task.getEpoch() + EPOCH_RESERVE)
-                    .build();
-        }
-        if (task != null && sent != null && removeProgress(task).equals(removeProgress(sent))) {
-            checkpointNanosByTaskId.putIfAbsent(taskId, table.getNowNanos());
+        if (outcomes.isEmpty()
+                && task != null
+                && sent != null
+                && extractBindingFields(task).equals(extractBindingFields(sent))) {
+            if (removeProgress(task).equals(removeProgress(sent))) {
+                checkpointNanosByTaskId.putIfAbsent(taskId, table.getNowNanos());
+            } else {
+                dueTaskIds.add(taskId);
+            }
             return;
         }
-        if (task != null && (sent == null || !extractBindingFields(task).equals(extractBindingFields(sent)))) {
-            boundTaskIds.add(taskId);
-        }
-        rows.add(encodeTask(taskId, task));
+        // In one write, so that a successor has an answer exactly if it has the row that goes with it.
+        List<TableRow> rows = new ArrayList<>(List.of(encodeTask(taskId, task)));
+        outcomes.forEach(outcome -> rows.add(TableRows.encodeOutcome(outcome.getIdempotencyKey(), outcome)));
+        bindingSequenceNumber = replicator.appendRows(rows);
+        sequenceNumbersByTaskId.put(taskId, bindingSequenceNumber);
     }
 
     private TableRow encodeTask(String taskId, @Nullable TaskRecord task) {
         checkpointNanosByTaskId.remove(taskId);
+        dueTaskIds.remove(taskId);
         sentTasksById.compute(taskId, (_, _) -> table.getLedger().getTasks().findLive(taskId));
         return TableRows.encodeTask(taskId, task);
     }
@@ -174,7 +235,9 @@ final class ChangeTracker {
     }
 
     private static List<Object> extractBindingFields(TaskRecord task) {
+        OpenMove open = OpenMove.findInRow(task);
         return List.of(
+                open != null && open.isPreparing() ? open.deriveAnswer() : Answer.getDefaultInstance(),
                 task.getSpec(),
                 task.getFirstEpoch(),
                 task.getVersion(),

@@ -2,18 +2,17 @@ package io.edgebid.core.failover;
 
 import io.edgebid.core.leader.EventWriter;
 import io.edgebid.core.leader.LeaderContext;
+import io.edgebid.core.model.FailoverTable;
 import io.edgebid.core.model.Formats;
 import io.edgebid.core.model.Quorum;
-import io.edgebid.core.model.Site;
 import io.edgebid.core.model.TableIds;
-import io.edgebid.core.origin.RequestTable;
 import io.edgebid.core.peer.EnvelopeRouter;
 import io.edgebid.core.proto.BallotFence;
 import io.edgebid.core.proto.BallotPromise;
-import io.edgebid.core.proto.LedgerRecord;
 import io.edgebid.core.proto.Probe;
 import io.edgebid.core.proto.SiteEnvelope;
 import io.edgebid.core.proto.SiteMessage;
+import io.edgebid.core.proto.SiteView;
 import io.edgebid.core.proto.TableReply;
 import io.edgebid.core.proto.TableRequest;
 import io.edgebid.core.proto.TableRoute;
@@ -39,47 +38,40 @@ public final class FailoverTables {
     private final Queue<Runnable> localInputs = new ArrayDeque<>();
 
     public FailoverTables(
-            LeaderContext context,
-            OriginController site,
-            EnvelopeRouter router,
-            Quorum quorum,
-            EventWriter events,
-            RequestTable siteRequests) {
+            LeaderContext context, OriginController site, EnvelopeRouter router, Quorum quorum, EventWriter events) {
         this.context = context;
         this.site = site;
         this.router = router;
         this.quorum = quorum;
-        this.requests = new RequestRouter(context, site, siteRequests, rolesByOrigin::get);
-        for (Site other : context.getDirectory().getSites()) {
-            String origin = other.id();
-            List<String> witnesses = other.policy().listFailoverWitnesses();
-            BooleanSupplier isCampaignDue;
-            if (context.isLocal(origin) && !witnesses.isEmpty()) {
+        for (FailoverTable table : context.getDirectory().getTables()) {
+            BooleanSupplier isCampaignDue = null;
+            if (table.witnesses().contains(context.getSiteId())) {
+                TableWitness witness = new TableWitness(context, table.origin(), table.witnesses());
+                witnessesByOrigin.put(table.origin(), witness);
+                isCampaignDue = witness::isCampaignDue;
+            }
+            if (context.isLocal(table.home())) {
                 // Even without a failover task: its own disks cannot tell it that, since they may have been lost.
                 isCampaignDue = () -> context.getLedger().hasFormat(Formats.RELEASE_0_6);
-            } else if (witnesses.contains(context.getSiteId())) {
-                TableWitness witness = new TableWitness(context, origin, witnesses);
-                witnessesByOrigin.put(origin, witness);
-                isCampaignDue = witness::isCampaignDue;
-            } else {
-                continue;
             }
-            rolesByOrigin.put(
-                    origin,
-                    new TableRole(
-                            context,
-                            origin,
-                            witnesses,
-                            isCampaignDue,
-                            won -> new ActingOrigin(context, site, events, won)));
+            if (isCampaignDue != null) {
+                rolesByOrigin.put(
+                        table.origin(),
+                        new TableRole(
+                                context, table, isCampaignDue, won -> new ActingOrigin(context, site, events, won)));
+            }
         }
+        this.requests = new RequestRouter(context, site, rolesByOrigin);
         for (BallotPromise promise : context.getLedger().getFailoverRows().listPromises()) {
-            if (promise.getVerifiedNonce() != 0 && !witnessesByOrigin.containsKey(promise.getOrigin())) {
-                // If this site becomes a witness again, it lacks what its replacement has acknowledged.
-                context.write(LedgerRecord.newBuilder()
-                        .setPutBallotPromise(promise.toBuilder().clearVerifiedNonce()));
+            if (!witnessesByOrigin.containsKey(promise.getOrigin())) {
+                TableWitness.retireWitness(context, promise);
             }
         }
+    }
+
+    /** Adds each table that this site is the home or a witness of. */
+    public void describeTables(SiteView.Builder view) {
+        rolesByOrigin.values().forEach(role -> role.describeTable(view));
     }
 
     public RequestRouter getRequestRouter() {

@@ -3,6 +3,7 @@ package io.edgebid.core.failover;
 import io.edgebid.core.leader.LeaderContext;
 import io.edgebid.core.leader.Output;
 import io.edgebid.core.origin.Origin;
+import io.edgebid.core.origin.RequestTable;
 import io.edgebid.core.peer.EnvelopeRouter;
 import io.edgebid.core.peer.PeerTable;
 import io.edgebid.core.proto.ClientReply;
@@ -20,6 +21,8 @@ public interface OriginController {
     OriginController createTableController(LeaderContext tableContext, List<PeerSummary> peers);
 
     Origin getOrigin();
+
+    RequestTable getRequests();
 
     PeerTable getPeers();
 

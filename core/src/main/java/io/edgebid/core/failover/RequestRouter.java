@@ -1,25 +1,29 @@
 package io.edgebid.core.failover;
 
+import static java.util.Objects.requireNonNullElse;
+
 import io.edgebid.core.leader.LeaderContext;
 import io.edgebid.core.ledger.Ledger;
 import io.edgebid.core.model.Formats;
 import io.edgebid.core.model.Replies;
 import io.edgebid.core.model.Timing;
-import io.edgebid.core.origin.RequestTable;
 import io.edgebid.core.origin.RequestTable.Caller;
 import io.edgebid.core.peer.Peer;
+import io.edgebid.core.proto.ClientReply;
 import io.edgebid.core.proto.ClientRequest;
 import io.edgebid.core.proto.ErrorCode;
 import io.edgebid.core.proto.TaskSpec;
-import java.util.function.Function;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Passes each request about a failover task to its table. A site's two tables share one space of ids and of idempotency keys. */
-public record RequestRouter(
-        LeaderContext context,
-        OriginController site,
-        RequestTable siteRequests,
-        Function<String, @Nullable TableRole> findRole) {
+/**
+ * Passes each request about a failover task to its table. A site's own table and the failover tables that are at home there share one
+ * space of ids and of idempotency keys.
+ */
+public final class RequestRouter {
     /** How long a request waits for an election, and how long one takes after a change of the origin's leader. */
     private static final long ELECTION_TIMEOUT = Timing.fromMillis(800);
 
@@ -30,6 +34,24 @@ public record RequestRouter(
         TAKEN,
         /** An election is in progress, so the caller must route it again soon. */
         DELAYED
+    }
+
+    private final LeaderContext context;
+    private final OriginController site;
+    private final Map<String, TableRole> rolesByOrigin;
+    private final List<TableRole> homeRoles;
+
+    RequestRouter(LeaderContext context, OriginController site, Map<String, TableRole> rolesByOrigin) {
+        this.context = context;
+        this.site = site;
+        this.rolesByOrigin = rolesByOrigin;
+        this.homeRoles =
+                rolesByOrigin.values().stream().filter(TableRole::isHome).toList();
+    }
+
+    /** Returns whether the site's listing and events lack failover tasks now, since it does not act for them. */
+    public boolean isOmittingTasks() {
+        return findUnreadyRole() != null;
     }
 
     public Route routeRequest(Caller caller, ClientRequest request, long firstSentNanos) {
@@ -44,30 +66,22 @@ public record RequestRouter(
                 : request.getSubmit().getSpec();
         boolean submission = request.hasPutTask() || request.hasSubmit();
         boolean failover = submission && context.getSite().requiresFailover(spec);
-        TableRole role = findRole.apply(context.getSiteId());
-        if (!failover && role == null) {
+        if (!failover && homeRoles.isEmpty()) {
             return Route.SITE;
         }
-        ActingOrigin acting = findReadyOrigin(role);
+        TableRole unready = findUnreadyRole();
         // The id of a failover task must not be taken for free just because the leader has changed.
-        boolean electing = role != null
-                && acting == null
-                && (role.findActingOrigin() != null || context.getAge(context.getStartNanos()) < ELECTION_TIMEOUT);
+        boolean electing = unready != null
+                && (unready.findActingOrigin() != null || context.getAge(context.getStartNanos()) < ELECTION_TIMEOUT);
         if (BulkReplies.isBulkRequest(request)) {
-            if (acting == null || context.isReconciling()) {
-                return electing ? Route.DELAYED : Route.SITE;
-            }
-            acting.sendReply(
-                    caller,
-                    BulkReplies.mergeReplies(
-                            request, site.executeBulkRequest(request), acting.executeBulkRequest(request)));
-            return Route.TAKEN;
+            return electing ? Route.DELAYED : routeBulkRequest(caller, request, unready);
         }
         String taskId = submission ? spec.getId() : findTaskId(request);
+        String key = request.getIdempotencyKey();
         Ledger ledger = context.getLedger();
         if (taskId == null
-                || siteRequests.isOpen(request.getIdempotencyKey())
-                || ledger.getOutcomes().findByKey(request.getIdempotencyKey()) != null) {
+                || site.getRequests().isOpen(key)
+                || ledger.getOutcomes().findByKey(key) != null) {
             return Route.SITE;
         }
         if (ledger.getTasks().findById(taskId) != null || site.getOrigin().isSearching(taskId)) {
@@ -75,25 +89,63 @@ public record RequestRouter(
                     ? refusePolicyChange(caller, request, taskId)
                     : Route.SITE;
         }
-        boolean known = acting != null
-                && (acting.containsTask(taskId)
-                        || acting.getLedger().getOutcomes().findByKey(request.getIdempotencyKey()) != null);
-        if (submission && !failover && (!known || spec.hasOriginLeaseRequired())) {
-            return known ? refusePolicyChange(caller, request, taskId) : electing ? Route.DELAYED : Route.SITE;
+        TableRole known = findKnownRole(taskId, key);
+        if (submission && !failover && (known == null || spec.hasOriginLeaseRequired())) {
+            return known != null ? refusePolicyChange(caller, request, taskId) : electing ? Route.DELAYED : Route.SITE;
         }
-        String error = submission ? findSubmissionError(spec) : null;
+        TableRole role = known != null ? known : unready;
+        String error = !submission
+                ? null
+                : role != null && !role.getOrigin().equals(context.getSiteId())
+                        ? findSpecError(spec)
+                        : findSubmissionError(spec);
         if (error != null) {
             return sendError(caller, ErrorCode.ERROR_CODE_INVALID_REQUEST, error);
         }
-        if (role == null || (acting != null && !known && !failover)) {
+        role = role == null && failover ? rolesByOrigin.get(context.getSiteId()) : role;
+        return role == null ? Route.SITE : passRequest(role, caller, request, firstSentNanos);
+    }
+
+    private Route routeBulkRequest(Caller caller, ClientRequest request, @Nullable TableRole unready) {
+        if (context.isReconciling()) {
             return Route.SITE;
         }
-        return passRequest(role, context.getSiteId(), caller, request, firstSentNanos);
+        // A diff would take a failover task for a new one, and a promotion would skip it.
+        Stream<String> failoverIds = Stream.concat(
+                request.getDiffTasks().getTasksList().stream()
+                        .filter(context.getSite()::requiresFailover)
+                        .map(TaskSpec::getId),
+                request.getPromoteTasks().getTaskIdsList().stream());
+        if (unready != null
+                && failoverIds.anyMatch(id -> context.getLedger().getTasks().findById(id) == null)) {
+            return sendNotActing(caller, unready);
+        }
+        ClientReply merged = site.executeBulkRequest(request);
+        List<ActingOrigin> tables = new ArrayList<>();
+        for (TableRole role : homeRoles) {
+            ActingOrigin acting = role.findReadyOrigin();
+            if (acting != null) {
+                merged = BulkReplies.mergeReplies(request, merged, acting.executeBulkRequest(request));
+                tables.add(acting);
+            }
+        }
+        sendWhenStored(caller, unready == null ? merged : BulkReplies.markIncomplete(merged), tables);
+        return Route.TAKEN;
+    }
+
+    private void sendWhenStored(Caller caller, ClientReply reply, List<ActingOrigin> tables) {
+        if (tables.isEmpty()) {
+            context.requireLeadership();
+            site.getRequests().sendReply(caller, reply);
+        } else {
+            tables.getFirst()
+                    .runWhenReadIsStored(() -> sendWhenStored(caller, reply, tables.subList(1, tables.size())));
+        }
     }
 
     private Route routeToSuccessor(Caller caller, ClientRequest request, long firstSentNanos) {
         String origin = request.getOrigin();
-        TableRole role = findRole.apply(origin);
+        TableRole role = rolesByOrigin.get(origin);
         if (role == null) {
             return sendError(
                     caller,
@@ -101,14 +153,9 @@ public record RequestRouter(
                     "origin must be %s, or a site with it among its failover_witnesses, got %s"
                             .formatted(context.getSiteId(), origin));
         }
-        ActingOrigin acting = findReadyOrigin(role);
-        String taskId = request.hasPutTask() ? request.getPutTask().getSpec().getId() : findTaskId(request);
-        boolean read = BulkReplies.isBulkRequest(request) || request.hasListEvents() || request.hasGetHistoryTaskId();
+        ActingOrigin acting = role.findReadyOrigin();
         // The id may be that of a task in the origin's own table, which no other site knows.
-        if (acting != null
-                && !read
-                && (taskId == null || !acting.containsTask(taskId))
-                && acting.getLedger().getOutcomes().findByKey(request.getIdempotencyKey()) == null) {
+        if (acting != null && !isServed(acting, request)) {
             return sendError(
                     caller,
                     ErrorCode.ERROR_CODE_UNAVAILABLE,
@@ -119,38 +166,80 @@ public record RequestRouter(
         if (acting != null && error != null) {
             return sendError(caller, ErrorCode.ERROR_CODE_INVALID_REQUEST, error);
         }
-        return passRequest(role, origin, caller, request, firstSentNanos);
+        return passRequest(role, caller, request, firstSentNanos);
     }
 
-    private Route passRequest(
-            TableRole role, String origin, Caller caller, ClientRequest request, long firstSentNanos) {
-        ActingOrigin acting = role.findActingOrigin();
-        boolean home = context.isLocal(origin);
-        if (acting != null && acting.isReady()) {
-            acting.handleRequest(
+    private static boolean isServed(ActingOrigin successor, ClientRequest request) {
+        return switch (request.getOperationCase()) {
+            case LIST_TASKS, LIST_EVENTS -> true;
+            case GET_HISTORY_TASK_ID -> successor.containsTask(request.getGetHistoryTaskId());
+            case DIFF_TASKS ->
+                request.getDiffTasks().getTasksList().stream()
+                        .map(TaskSpec::getId)
+                        .allMatch(successor::containsTask);
+            case PROMOTE_TASKS ->
+                request.getPromoteTasks().getTaskIdsList().stream().allMatch(successor::containsTask);
+            default ->
+                successor.containsRequest(
+                        requireNonNullElse(
+                                findTaskId(request),
+                                request.getPutTask().getSpec().getId()),
+                        request.getIdempotencyKey());
+        };
+    }
+
+    private Route passRequest(TableRole role, Caller caller, ClientRequest request, long firstSentNanos) {
+        ActingOrigin acting = role.findReadyOrigin();
+        if (acting == null) {
+            boolean electing = role.findActingOrigin() != null || (role.isHome() && role.findHolder() == null);
+            return electing && context.getAge(firstSentNanos) < ELECTION_TIMEOUT
+                    ? Route.DELAYED
+                    : sendNotActing(caller, role);
+        }
+        if (acting.mayHaveBeenConfirmed(request)) {
+            return sendError(
                     caller,
-                    request,
-                    firstSentNanos,
-                    home ? context.getLedger().getTasks().getEpochFloor() : 0);
-            return Route.TAKEN;
+                    ErrorCode.ERROR_CODE_UNAVAILABLE,
+                    "site %s is still looking for the task's host after a takeover; retry with the same idempotency key"
+                            .formatted(context.getSiteId()));
         }
+        acting.handleRequest(
+                caller,
+                request,
+                firstSentNanos,
+                context.isLocal(role.getOrigin())
+                        ? context.getLedger().getTasks().getEpochFloor()
+                        : 0);
+        return Route.TAKEN;
+    }
+
+    private Route sendNotActing(Caller caller, TableRole role) {
         String holder = role.findHolder();
-        if ((acting != null || (home && holder == null)) && context.getAge(firstSentNanos) < ELECTION_TIMEOUT) {
-            return Route.DELAYED;
-        }
         return sendError(
                 caller,
                 ErrorCode.ERROR_CODE_UNAVAILABLE,
                 holder != null
                         ? "site %s acts for the failover tasks of site %s; ask it with origin=%s"
-                                .formatted(holder, origin, origin)
+                                .formatted(holder, role.getOrigin(), role.getOrigin())
                         : "site %s does not act for the failover tasks of site %s now; retry there and at its failover_witnesses"
-                                .formatted(context.getSiteId(), origin));
+                                .formatted(context.getSiteId(), role.getOrigin()));
     }
 
-    private static @Nullable ActingOrigin findReadyOrigin(@Nullable TableRole role) {
-        ActingOrigin acting = role == null ? null : role.findActingOrigin();
-        return acting != null && acting.isReady() ? acting : null;
+    private @Nullable TableRole findUnreadyRole() {
+        return homeRoles.stream()
+                .filter(role -> role.findReadyOrigin() == null)
+                .findFirst()
+                .orElse(null);
+    }
+
+    private @Nullable TableRole findKnownRole(String taskId, String idempotencyKey) {
+        for (TableRole role : homeRoles) {
+            ActingOrigin acting = role.findReadyOrigin();
+            if (acting != null && acting.containsRequest(taskId, idempotencyKey)) {
+                return role;
+            }
+        }
+        return null;
     }
 
     private static @Nullable String findSpecError(TaskSpec spec) {
@@ -193,7 +282,7 @@ public record RequestRouter(
     }
 
     private Route sendError(Caller caller, ErrorCode code, String detail) {
-        siteRequests.sendReply(caller, Replies.createError(code, detail));
+        site.getRequests().sendReply(caller, Replies.createError(code, detail));
         return Route.TAKEN;
     }
 

@@ -9,6 +9,7 @@ import io.edgebid.core.proto.BallotFence;
 import io.edgebid.core.proto.Generation;
 import io.edgebid.core.proto.HostListing;
 import io.edgebid.core.proto.LedgerRecord;
+import io.edgebid.core.proto.ListedTask;
 import io.edgebid.core.proto.Reservation;
 import io.edgebid.core.proto.ReservationState;
 import io.edgebid.core.proto.SiteEnvelope;
@@ -22,7 +23,7 @@ public record TableHost(LeaderContext context) {
         long ballot = envelope.getSent().getTerm();
         BallotFence fence = context.getLedger().getFailoverRows().findFence(origin);
         if (!context.getLedger().hasFormat(Formats.RELEASE_0_6)
-                || !context.getDirectory().containsSite(origin)
+                || !context.getDirectory().containsOrigin(TableIds.getTableId(origin))
                 || (fence != null && ballot < fence.getBallot())) {
             return false;
         }
@@ -47,12 +48,15 @@ public record TableHost(LeaderContext context) {
         HostListing.Builder listing = HostListing.newBuilder().setGenerationId(held == null ? 0 : held.getId());
         for (Reservation reservation : ledger.getReservations().listHosted(tableId)) {
             if (reservation.getEpoch() != 0 && reservation.getGenerationId() == listing.getGenerationId()) {
-                listing.addTasksBuilder()
+                ListedTask.Builder task = listing.addTasksBuilder()
                         .setAttempt(ReservationTable.toAttempt(reservation))
                         .setEpoch(reservation.getEpoch())
                         .setMachine(reservation.getMachine())
                         .setActive(reservation.getState() == ReservationState.RESERVATION_STATE_CONFIRMED
                                 && reservation.getGroupNonce() == ledger.getGroupNonce());
+                if (reservation.hasRequest()) {
+                    task.setRequest(reservation.getRequest());
+                }
             }
         }
         context.requireLeadership();

@@ -9,19 +9,11 @@ import io.edgebid.core.model.NodeId;
 import io.edgebid.core.model.Site;
 import io.edgebid.core.model.SitePolicy;
 import io.edgebid.core.model.TableIds;
-import io.edgebid.core.proto.Answer;
-import io.edgebid.core.proto.ClientReply;
 import io.edgebid.core.proto.Generation;
 import io.edgebid.core.proto.LeaseLimits;
 import io.edgebid.core.proto.LedgerRecord;
 import io.edgebid.core.proto.LedgerSnapshot;
-import io.edgebid.core.proto.MoveCause;
-import io.edgebid.core.proto.OpenRequest;
-import io.edgebid.core.proto.Outcome;
-import io.edgebid.core.proto.PendingMoveRecord;
 import io.edgebid.core.proto.Placement;
-import io.edgebid.core.proto.Preparation;
-import io.edgebid.core.proto.StoredOutcome;
 import io.edgebid.core.proto.TaskRecord;
 import io.edgebid.core.proto.TaskState;
 import java.util.List;
@@ -40,7 +32,7 @@ final class TableLedgers {
     /** {@code site} is the context of the acting origin's own leader. */
     static LeaderContext createContext(
             LeaderContext site, String origin, long ballot, TableRows inherited, long unixMillis) {
-        Site home = site.getDirectory().getSite(origin);
+        Site home = site.getDirectory().getSite(site.getDirectory().findHomeSiteId(TableIds.getTableId(origin)));
         SitePolicy policy = new SitePolicy(
                         null, null, null, null, null, home.policy().moveCooldownS(), null)
                 .withDisconnectTimeout(DISCONNECT_TIMEOUT_S);
@@ -89,46 +81,11 @@ final class TableLedgers {
                             .setNotReadyReason("the acting origin is waiting for its host")
                             .setUnreachableSinceUnixMillis(Math.max(1, unixMillis)));
         }
-        Preparation move = task.hasPreparation() ? task.getPreparation() : task.getUndecidedMove();
-        if (move.hasRequest()) {
-            answerRequest(table, unadopted, move.getRequest(), move.getWinner());
-        } else if (task.hasRequest()) {
-            answerRequest(table, unadopted, task.getRequest(), task.getPlacement());
+        OpenMove open = OpenMove.findInRow(task);
+        if (open != null
+                && table.getLedger().getOutcomes().findByKey(open.request().getIdempotencyKey()) == null) {
+            open.answerRequest(table, unadopted);
         }
         table.getLedger().apply(LedgerRecord.newBuilder().setPutTask(unadopted).build(), table.getNowNanos());
-    }
-
-    /** A request with a winner is answered as after any fault: placed and not started, with a pending move. */
-    private static void answerRequest(
-            LeaderContext table, TaskRecord.Builder task, OpenRequest request, Placement winner) {
-        if (table.getLedger().getOutcomes().findByKey(request.getIdempotencyKey()) != null) {
-            return;
-        }
-        PendingMoveRecord.Builder pending =
-                PendingMoveRecord.newBuilder().setCause(winner.getCause()).setSourceSite(request.getSourceSite());
-        if (winner.getCause() == MoveCause.MOVE_CAUSE_UPDATE) {
-            pending.setSpec(winner.hasSpec() ? winner.getSpec() : task.getSpec());
-            task.setVersion(task.getVersion() + 1);
-        }
-        if (request.hasTarget()) {
-            pending.setTarget(request.getTarget());
-        }
-        Answer.Builder answer = Answer.newBuilder()
-                .setTaskId(task.getSpec().getId())
-                .setOutcome(Outcome.OUTCOME_PLACED)
-                .setSite(winner.getSite())
-                .setMachine(winner.getMachine())
-                .setRttMs(winner.getRttMs())
-                .setRoundCount(request.getRoundCount());
-        table.write(LedgerRecord.newBuilder().setPutTask(task.setPendingMove(pending)));
-        table.write(LedgerRecord.newBuilder()
-                .setPutOutcome(StoredOutcome.newBuilder()
-                        .setIdempotencyKey(request.getIdempotencyKey())
-                        .setFingerprint(request.getFingerprint())
-                        .setRequestClass(request.getRequestClass())
-                        .setReply(ClientReply.newBuilder()
-                                .setAnswer(answer)
-                                .build()
-                                .toByteString())));
     }
 }

@@ -2,10 +2,14 @@ package io.edgebid.core.failover;
 
 import io.edgebid.core.failover.AuthorityLease.Link;
 import io.edgebid.core.leader.LeaderContext;
+import io.edgebid.core.ledger.TaskCounts;
+import io.edgebid.core.model.FailoverTable;
 import io.edgebid.core.model.Timing;
 import io.edgebid.core.proto.BallotFence;
 import io.edgebid.core.proto.BallotPromise;
+import io.edgebid.core.proto.FailoverTableView;
 import io.edgebid.core.proto.SiteMessage;
+import io.edgebid.core.proto.SiteView;
 import io.edgebid.core.proto.TableReply;
 import io.edgebid.core.proto.TableRequest;
 import java.util.Comparator;
@@ -22,6 +26,7 @@ final class TableRole {
     private final LeaderContext context;
     private final String origin;
     private final List<String> witnesses;
+    private final boolean home;
     private final BooleanSupplier isCampaignDue;
     private final Function<Campaign, ActingOrigin> actingFactory;
     // At most one of these three is set.
@@ -34,15 +39,51 @@ final class TableRole {
 
     TableRole(
             LeaderContext context,
-            String origin,
-            List<String> witnesses,
+            FailoverTable table,
             BooleanSupplier isCampaignDue,
             Function<Campaign, ActingOrigin> actingFactory) {
         this.context = context;
-        this.origin = origin;
-        this.witnesses = witnesses;
+        this.origin = table.origin();
+        this.witnesses = table.witnesses();
+        this.home = context.isLocal(table.home());
         this.isCampaignDue = isCampaignDue;
         this.actingFactory = actingFactory;
+    }
+
+    String getOrigin() {
+        return origin;
+    }
+
+    /** Returns whether this site is the table's home, and not just a witness. */
+    boolean isHome() {
+        return home;
+    }
+
+    /** Returns null unless this leader serves the table's requests now. */
+    @Nullable
+    ActingOrigin findReadyOrigin() {
+        ActingOrigin current = findActingOrigin();
+        return current != null && current.isReady() ? current : null;
+    }
+
+    /** Changes nothing, so it may be called between two batches. */
+    void describeTable(SiteView.Builder site) {
+        FailoverTableView.Builder view =
+                site.addFailoverTablesBuilder().setOrigin(origin).setHome(home);
+        if (acting == null || !acting.getLease().isValid()) {
+            return;
+        }
+        TaskCounts counts = acting.getLedger().getTasks().getCounts();
+        view.setActing(true)
+                .setWitnessCount(acting.getLease().countWitnesses())
+                .setPendingTaskCount(counts.getPendingCount());
+        if (home && acting.isReady()) {
+            // The site's listing has these tasks too.
+            site.setPendingTaskCount(site.getPendingTaskCount() + counts.getPendingCount())
+                    .setFailingTaskCount(site.getFailingTaskCount() + counts.getFailingCount())
+                    .setUnreachableTaskCount(site.getUnreachableTaskCount() + counts.getUnreachableCount())
+                    .setDelayedMoveCount(site.getDelayedMoveCount() + counts.getDelayedCount());
+        }
     }
 
     /** Returns null unless this leader has the authority lease now. */
@@ -133,9 +174,7 @@ final class TableRole {
         String holder = findHolder();
         if (!open.isQuorum(this::isRecent)) {
             unreachableNanos = context.getNowNanos();
-        } else if (context.isLocal(origin)
-                && holder != null
-                && context.getAge(unreachableNanos) >= Timing.LINK_TIMEOUT) {
+        } else if (home && holder != null && context.getAge(unreachableNanos) >= Timing.LINK_TIMEOUT) {
             // Not sooner, so that a flapping link does not take the table back.
             context.sendImmediately(
                     holder,

@@ -39,6 +39,25 @@ final class TableWitness {
         recordGrant();
     }
 
+    /** For a table of which the directory no longer makes this site a witness. */
+    static void retireWitness(LeaderContext context, BallotPromise promise) {
+        if (promise.getVerifiedNonce() != 0) {
+            // If this site becomes a witness again, it lacks what its replacement has acknowledged.
+            context.write(LedgerRecord.newBuilder()
+                    .setPutBallotPromise(promise.toBuilder().clearVerifiedNonce()));
+        }
+        WitnessedTable table = context.getLedger().getFailoverRows().findTable(promise.getOrigin());
+        if (table != null && table.getVersion().getBallot() != 0) {
+            // The rows have the tasks' parameters. The delay lets an operator undo a wrong directory.
+            context.schedule(
+                    Timing.RETENTION,
+                    () -> context.write(LedgerRecord.newBuilder()
+                            .setWriteTable(TableWrite.newBuilder()
+                                    .setOrigin(promise.getOrigin())
+                                    .setLast(true))));
+        }
+    }
+
     /** Returns whether this site has the table, and has granted no lease for long enough to campaign itself. */
     boolean isCampaignDue() {
         return getTable().getVersion().getBallot() != 0

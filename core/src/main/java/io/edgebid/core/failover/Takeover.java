@@ -8,12 +8,14 @@ import io.edgebid.core.model.Site;
 import io.edgebid.core.model.Timing;
 import io.edgebid.core.origin.Origin;
 import io.edgebid.core.origin.Placements;
+import io.edgebid.core.origin.RequestTable;
 import io.edgebid.core.proto.Attempt;
 import io.edgebid.core.proto.Generation;
 import io.edgebid.core.proto.HostListing;
 import io.edgebid.core.proto.LeaseRequest;
 import io.edgebid.core.proto.LedgerRecord;
 import io.edgebid.core.proto.ListedTask;
+import io.edgebid.core.proto.OpenRequest;
 import io.edgebid.core.proto.Placement;
 import io.edgebid.core.proto.PlacementStatus;
 import io.edgebid.core.proto.SiteEnvelope;
@@ -43,6 +45,7 @@ final class Takeover {
 
     private final LeaderContext table;
     private final Origin origin;
+    private final RequestTable requests;
     private final TaskTable tasks;
     private final TableHeader header;
     private final long leaseNanos;
@@ -56,7 +59,8 @@ final class Takeover {
     private long requestNanos = Timing.NEVER;
     private boolean ended;
 
-    Takeover(LeaderContext table, Origin origin, TableRows inherited) {
+    Takeover(LeaderContext table, Origin origin, RequestTable requests, TableRows inherited) {
+        this.requests = requests;
         this.table = table;
         this.origin = origin;
         this.tasks = table.getLedger().getTasks();
@@ -73,6 +77,10 @@ final class Takeover {
 
     boolean hasEnded() {
         return ended;
+    }
+
+    boolean isUnadopted(String taskId) {
+        return unadoptedById.containsKey(taskId);
     }
 
     /** Call it before the table's controller sees each new time, or that would end the lease of {@link #UNKNOWN_HOST} first. */
@@ -167,7 +175,21 @@ final class Takeover {
                         .setMachine(task.getMachine())
                         .setCause(inherited.getPlacement().getCause())
                         .setCommitted(true);
-        putTask(getTask(taskId).setEpoch(task.getEpoch()).setPlacement(placement));
+        TaskRecord.Builder adopted = getTask(taskId).setEpoch(task.getEpoch());
+        OpenRequest request = task.getRequest().getRequest();
+        // A row of that epoch came with the answer, which may have expired since.
+        if (task.hasRequest()
+                && task.getEpoch() > inherited.getEpoch()
+                && !TaskTable.hasEnded(adopted.build())
+                && table.getLedger().getOutcomes().findByKey(request.getIdempotencyKey()) == null) {
+            // The host's status then answers it, as it may have for the earlier acting origin.
+            requests.reopen(request);
+            adopted.setRequest(request);
+            placement
+                    .setCause(task.getRequest().getCause())
+                    .setRttMs(task.getRequest().getRttMs());
+        }
+        putTask(adopted.setPlacement(placement));
     }
 
     private void end() {

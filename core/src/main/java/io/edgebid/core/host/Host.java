@@ -129,6 +129,11 @@ public final class Host {
                     .setFirstEpoch(confirm.getFirstEpoch())
                     .setStateStore(
                             confirm.getStateStore() && context.getLedger().hasFormat(Formats.RELEASE_0_6));
+            if (confirm.hasRequest()) {
+                confirmed.setRequest(confirm.getRequest());
+            } else {
+                confirmed.clearRequest();
+            }
             if (confirm.hasFailures()) {
                 confirmed.setFailures(confirm.getFailures());
             }

@@ -1,7 +1,6 @@
 package io.edgebid.core.leader;
 
 import io.edgebid.core.proto.Event;
-import io.edgebid.core.proto.EventCursor;
 import io.edgebid.core.proto.EventDetails;
 import io.edgebid.core.proto.EventKind;
 import io.edgebid.core.proto.LedgerRecord;
@@ -26,14 +25,6 @@ public final class EventWriter {
 
     public long getUnixMillis() {
         return unixMillisClock.getAsLong();
-    }
-
-    /** Tells every reader of the stream that it has missed events. Histories stay. */
-    public void appendGap() {
-        appendedCount++;
-        context.write(LedgerRecord.newBuilder()
-                .setPutEventHorizon(
-                        EventCursor.newBuilder().setId(context.generateId()).setUnixMillis(getUnixMillis())));
     }
 
     public void appendEvent(EventKind kind, String taskId, EventDetails.Builder details) {

@@ -93,9 +93,9 @@ public final class LeaderContext {
         return TableIds.isTable(node.site());
     }
 
-    /** Returns the site to which this origin's tasks were submitted. */
+    /** Returns the site at which this origin's tasks are at home. */
     public String getHomeSiteId() {
-        return TableIds.getSiteId(node.site());
+        return directory.findHomeSiteId(node.site());
     }
 
     public Site getSite() {

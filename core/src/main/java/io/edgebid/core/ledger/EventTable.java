@@ -130,10 +130,6 @@ public final class EventTable {
         return horizon;
     }
 
-    void setHorizon(EventCursor cursor) {
-        horizon = cursor;
-    }
-
     void append(Event event) {
         events.add(event);
         sizeBytes += estimateSize(event);
@@ -212,6 +208,10 @@ public final class EventTable {
     }
 
     private static boolean matches(Event event, EventQuery query) {
+        // Every reader of the stream must learn of a gap.
+        if (event.getKind() == EventKind.EVENT_KIND_GAP) {
+            return query.getStream();
+        }
         return (query.getTaskId().isEmpty() || query.getTaskId().equals(event.getTaskId()))
                 && (query.getKindsCount() == 0 || query.getKindsValueList().contains(event.getKindValue()))
                 && (!query.hasSinceUnixMillis() || event.getUnixMillis() >= query.getSinceUnixMillis())

@@ -246,7 +246,6 @@ public final class Ledger {
             case WRITE_TABLE ->
                 failoverRows.getTable(record.getWriteTable().getOrigin()).applyWrite(record.getWriteTable());
             case PUT_BALLOT_FENCE -> failoverRows.putFence(record.getPutBallotFence());
-            case PUT_EVENT_HORIZON -> events.setHorizon(record.getPutEventHorizon());
             case APPEND_EVENT -> events.append(record.getAppendEvent());
             case CHANGE_NOT_SET ->
                 throw new IllegalStateException("unknown ledger record, written by a newer version of edgebid");

@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
 
 /** An immutable list of a city's sites. It says nothing about load or round trips. */
 public final class Directory {
@@ -16,11 +17,21 @@ public final class Directory {
     public static final int MAX_SITE_COUNT = 10_000;
 
     private final Map<String, Site> sitesById = new LinkedHashMap<>();
+    private final Map<String, FailoverTable> tablesByOrigin = new LinkedHashMap<>();
 
     public Directory(List<Site> sites) {
         for (Site site : sites) {
             if (sitesById.put(site.id(), site) != null) {
                 throw new IllegalArgumentException("duplicate site id " + site.id());
+            }
+        }
+        for (Site site : sites) {
+            for (FailoverTable table : site.policy().listFailoverTables(site.id())) {
+                boolean inherited = !table.origin().equals(site.id());
+                if (tablesByOrigin.put(table.origin(), table) != null || (inherited && containsSite(table.origin()))) {
+                    throw new IllegalArgumentException("inherited_origins must name a site that has left the city, and"
+                            + " that no other site inherits, got " + table.origin());
+                }
             }
         }
     }
@@ -29,9 +40,25 @@ public final class Directory {
         return sitesById.containsKey(siteId);
     }
 
-    /** Returns whether {@code origin} is a listed site, or the failover table of one. */
+    /** Returns whether {@code origin} is a listed site, or a failover table that is at home at one. */
     public boolean containsOrigin(String origin) {
-        return containsSite(TableIds.getSiteId(origin));
+        return containsSite(findHomeSiteId(origin));
+    }
+
+    /** Returns the site at which the tasks of {@code origin}, a site or a failover table, are at home. */
+    public String findHomeSiteId(String origin) {
+        FailoverTable table = findTable(origin);
+        return table == null ? TableIds.getSiteId(origin) : table.home();
+    }
+
+    /** Returns null unless {@code tableId} is that of a declared failover table. */
+    public @Nullable FailoverTable findTable(String tableId) {
+        return TableIds.isTable(tableId) ? tablesByOrigin.get(TableIds.getSiteId(tableId)) : null;
+    }
+
+    /** Lists each site's own table before those that it has inherited. */
+    public Collection<FailoverTable> getTables() {
+        return Collections.unmodifiableCollection(tablesByOrigin.values());
     }
 
     public Site getSite(String siteId) {

@@ -1,6 +1,7 @@
 package io.edgebid.core.model;
 
 import io.edgebid.core.proto.ClientRequest;
+import io.edgebid.core.proto.OpenRequest;
 import io.edgebid.core.proto.RequestClass;
 import java.util.EnumSet;
 import java.util.List;
@@ -28,6 +29,12 @@ public final class RequestClasses {
         return request.hasOffloadTaskId() || request.hasRecallTaskId()
                 ? RequestClass.REQUEST_CLASS_MOVE
                 : RequestClass.REQUEST_CLASS_CONTROL;
+    }
+
+    /** Returns whether {@code request} is an offload or a recall. A task's row never has the request of a whole shed. */
+    public static boolean isMove(OpenRequest request) {
+        return request.getRequestClass() == RequestClass.REQUEST_CLASS_MOVE
+                || request.getRequestClass() == RequestClass.REQUEST_CLASS_SHED;
     }
 
     /** Returns the plural noun for an error message. */

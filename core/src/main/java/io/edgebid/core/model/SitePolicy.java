@@ -38,6 +38,7 @@ import org.jspecify.annotations.Nullable;
  * @param disconnectTimeoutS the longest cut between this site and a host that stops none of this site's tasks there
  * @param maxDisconnectTimeoutS the most that one of its tasks may set instead
  * @param failoverWitnesses the three other sites that store this site's failover tasks, in the order in which they take over
+ * @param inheritedOrigins the witnesses of each site that has left the city, and whose failover tasks are now at home here
  */
 public record SitePolicy(
         @Nullable Double highWatermark,
@@ -55,7 +56,8 @@ public record SitePolicy(
         @Nullable Map<String, Double> originFractions,
         @Nullable Double disconnectTimeoutS,
         @Nullable Double maxDisconnectTimeoutS,
-        @Nullable List<String> failoverWitnesses) {
+        @Nullable List<String> failoverWitnesses,
+        @Nullable Map<String, List<String>> inheritedOrigins) {
     /** The values of the API's field of the same name. */
     public enum OnOriginUnreachable {
         CONTINUE,
@@ -116,14 +118,14 @@ public record SitePolicy(
             }
         }
         if (failoverWitnesses != null) {
-            failoverWitnesses = List.copyOf(failoverWitnesses);
-            if (failoverWitnesses.size() != FAILOVER_WITNESS_COUNT
-                    || failoverWitnesses.stream().distinct().count() != FAILOVER_WITNESS_COUNT) {
-                throw new IllegalArgumentException(
-                        "failover_witnesses must name three different sites, got " + failoverWitnesses);
-            }
+            failoverWitnesses = copyWitnesses("failover_witnesses", failoverWitnesses);
         } else if (onOriginUnreachable == OnOriginUnreachable.FAILOVER) {
             throw new IllegalArgumentException("on_origin_unreachable: failover needs failover_witnesses");
+        }
+        if (inheritedOrigins != null) {
+            Map<String, List<String>> sorted = new TreeMap<>(inheritedOrigins);
+            sorted.replaceAll((origin, witnesses) -> copyWitnesses("inherited_origins." + origin, witnesses));
+            inheritedOrigins = Collections.unmodifiableMap(sorted);
         }
         servedOrigins = servedOrigins == null ? null : List.copyOf(servedOrigins);
         if (originFractions != null) {
@@ -133,6 +135,15 @@ public record SitePolicy(
         if ((reservedFraction == null) != (reservedPriority == null)) {
             throw new IllegalArgumentException("reserved_fraction and reserved_priority must be set together");
         }
+    }
+
+    private static List<String> copyWitnesses(String key, @Nullable List<String> witnesses) {
+        if (witnesses == null
+                || witnesses.size() != FAILOVER_WITNESS_COUNT
+                || witnesses.stream().distinct().count() != FAILOVER_WITNESS_COUNT) {
+            throw new IllegalArgumentException(key + " must name three different sites, got " + witnesses);
+        }
+        return List.copyOf(witnesses);
     }
 
     /** Creates a policy for the placement of tasks alone. */
@@ -152,6 +163,7 @@ public record SitePolicy(
                 hostingFraction,
                 moveCooldownS,
                 returnsPerSecond,
+                null,
                 null,
                 null,
                 null,
@@ -180,7 +192,8 @@ public record SitePolicy(
                 originFractions,
                 disconnectTimeoutS,
                 maxDisconnectTimeoutS,
-                failoverWitnesses);
+                failoverWitnesses,
+                inheritedOrigins);
     }
 
     public SitePolicy withOriginLimits(@Nullable List<String> origins, @Nullable Map<String, Double> fractions) {
@@ -200,7 +213,8 @@ public record SitePolicy(
                 fractions,
                 disconnectTimeoutS,
                 maxDisconnectTimeoutS,
-                failoverWitnesses);
+                failoverWitnesses,
+                inheritedOrigins);
     }
 
     /** Returns the most that the tasks of this other origin may take: 0 if it is not served, and null without a limit. */
@@ -273,7 +287,8 @@ public record SitePolicy(
                 originFractions,
                 disconnectTimeoutS,
                 maxDisconnectTimeoutS,
-                failoverWitnesses);
+                failoverWitnesses,
+                inheritedOrigins);
     }
 
     public SitePolicy withDisconnectTimeout(@Nullable Double timeoutS) {
@@ -297,10 +312,15 @@ public record SitePolicy(
                 originFractions,
                 timeoutS,
                 maxTimeoutS,
-                failoverWitnesses);
+                failoverWitnesses,
+                inheritedOrigins);
     }
 
     public SitePolicy withFailoverWitnesses(@Nullable List<String> witnesses) {
+        return withFailover(witnesses, inheritedOrigins);
+    }
+
+    public SitePolicy withFailover(@Nullable List<String> witnesses, @Nullable Map<String, List<String>> inherited) {
         return new SitePolicy(
                 highWatermark,
                 lowWatermark,
@@ -317,11 +337,24 @@ public record SitePolicy(
                 originFractions,
                 disconnectTimeoutS,
                 maxDisconnectTimeoutS,
-                witnesses);
+                witnesses,
+                inherited);
     }
 
     public List<String> listFailoverWitnesses() {
         return Objects.requireNonNullElse(failoverWitnesses, List.of());
+    }
+
+    /** Lists the failover tables that are at home at the site with this policy, its own first. */
+    public List<FailoverTable> listFailoverTables(String siteId) {
+        List<FailoverTable> tables = new ArrayList<>();
+        if (failoverWitnesses != null) {
+            tables.add(new FailoverTable(siteId, siteId, failoverWitnesses));
+        }
+        if (inheritedOrigins != null) {
+            inheritedOrigins.forEach((origin, witnesses) -> tables.add(new FailoverTable(origin, siteId, witnesses)));
+        }
+        return tables;
     }
 
     public double resolveDisconnectTimeoutS() {

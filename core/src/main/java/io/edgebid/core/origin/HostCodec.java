@@ -9,6 +9,7 @@ import io.edgebid.core.ledger.TaskTable;
 import io.edgebid.core.model.Cutovers;
 import io.edgebid.core.model.Formats;
 import io.edgebid.core.model.NotReadyReasons;
+import io.edgebid.core.model.RequestClasses;
 import io.edgebid.core.move.Allocation;
 import io.edgebid.core.move.Command;
 import io.edgebid.core.move.Input;
@@ -142,6 +143,12 @@ record HostCodec(LeaderContext context, PeerTable peers, WorkerLeases workers, S
                         .setOriginLeaseId(task.getPlacement().getOriginLeaseId())
                         .setParameters(task.getSpec().getParameters())
                         .setCheckpoint(task.getCheckpoint());
+                if (context.isTable() && RequestClasses.isMove(task.getRequest())) {
+                    confirm.getRequestBuilder()
+                            .setRequest(task.getRequest())
+                            .setCause(task.getPlacement().getCause())
+                            .setRttMs(task.getPlacement().getRttMs());
+                }
                 if (task.hasFailures()) {
                     confirm.setFailures(task.getFailures());
                 }

@@ -232,7 +232,11 @@ final class ReconcilerDriver {
                         .setRoundCount(request.roundCount());
                 TaskVersions.findVersion(context.getLedger(), row).ifPresent(answer::setVersion);
                 if (start != Start.STARTED && task.isPreparing()) {
-                    answer.setCutoverNanos(Math.max(0, task.cutoverNanos() - context.getNowNanos()));
+                    // A table's next acting origin must be able to derive the same answer from the row.
+                    answer.setCutoverNanos(
+                            context.isTable() && task.cutoverNanos() == tasks.getCutoverNanos(row)
+                                    ? row.getCutoverDeadline().getTimeoutNanos()
+                                    : Math.max(0, task.cutoverNanos() - context.getNowNanos()));
                 }
                 requests.answer(
                         TaskCodec.encodeRequest(request),

@@ -127,7 +127,7 @@ public final class RequestTable {
     }
 
     /** Takes over a request that an earlier leader placed but did not answer. */
-    void reopen(OpenRequest request) {
+    public void reopen(OpenRequest request) {
         openByKey.put(request.getIdempotencyKey(), new Entry(request.getFingerprint(), new LinkedHashSet<>()));
     }
 

@@ -1,14 +1,15 @@
 package io.edgebid.core.state;
 
 import io.edgebid.core.model.Directory;
+import io.edgebid.core.model.FailoverTable;
 import io.edgebid.core.model.NodeId;
 import io.edgebid.core.model.Site;
-import io.edgebid.core.model.TableIds;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -31,17 +32,9 @@ public record ReplicaSelector(NodeId self, Directory directory, List<Integer> vo
         if (!neighbors.isEmpty()) {
             groups.add(new StatePlan.Group(neighbors, Math.min(2, neighbors.size())));
         }
-        if (TableIds.isTable(origin)) {
-            // The state must outlive the origin, also while the task runs there.
-            List<NodeId> remote =
-                    directory.getSiteOrAbsent(TableIds.getSiteId(origin)).policy().listFailoverWitnesses().stream()
-                            .filter(witness -> !witness.equals(self.site()))
-                            .flatMap(witness ->
-                                    listCandidates(witness, holders).stream().limit(2))
-                            .toList();
-            if (!remote.isEmpty()) {
-                groups.add(new StatePlan.Group(remote, 1));
-            }
+        FailoverTable table = directory.findTable(origin);
+        if (table != null) {
+            groups.addAll(chooseWitnessGroups(table, holders));
         } else if (!origin.equals(self.site())) {
             List<NodeId> remote = Stream.concat(
                             listCandidates(origin, holders).stream().limit(2),
@@ -55,6 +48,33 @@ public record ReplicaSelector(NodeId self, Directory directory, List<Integer> vo
             }
         }
         return groups;
+    }
+
+    /**
+     * A failover task's state must outlive its origin together with one witness, as its table does. So it has a copy at two witnesses
+     * while it runs at the origin, with the third as the standby of both, and else at one.
+     */
+    private List<StatePlan.Group> chooseWitnessGroups(FailoverTable table, List<NodeId> holders) {
+        List<List<NodeId>> witnesses = table.witnesses().stream()
+                .filter(witness -> !witness.equals(self.site()))
+                .map(witness ->
+                        listCandidates(witness, holders).stream().limit(2).toList())
+                .filter(nodes -> !nodes.isEmpty())
+                .toList();
+        if (!table.home().equals(self.site()) || witnesses.size() < 2) {
+            List<NodeId> nodes = witnesses.stream().flatMap(List::stream).toList();
+            return nodes.isEmpty() ? List.of() : List.of(new StatePlan.Group(nodes, 1));
+        }
+        return IntStream.range(0, 2)
+                .mapToObj(index -> Stream.concat(
+                                witnesses.get(index).stream(),
+                                witnesses.stream()
+                                        .skip(2)
+                                        .flatMap(nodes ->
+                                                nodes.stream().skip(index).limit(1)))
+                        .toList())
+                .map(nodes -> new StatePlan.Group(nodes, 1))
+                .toList();
     }
 
     public List<NodeId> listNodes(String site) {

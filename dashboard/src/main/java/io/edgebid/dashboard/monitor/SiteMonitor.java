@@ -118,6 +118,9 @@ final class SiteMonitor implements AutoCloseable {
         } else {
             error = new SiteError(isProblem(failure, ProblemType.UNAUTHORIZED), describeFailure(failure));
             nextPollNanos = System.nanoTime() + FAILURE_BACKOFF_NANOS;
+            if (client.hasFailoverWitnesses() && !error.tokenRejected()) {
+                ensureSubscription();
+            }
         }
     }
 
@@ -155,10 +158,10 @@ final class SiteMonitor implements AutoCloseable {
                 client.listGuests().join());
     }
 
-    /** Blocks until the site answers. A site whose last poll failed is not asked. */
+    /** Blocks until the site answers. A site whose last poll failed is not asked, unless a witness may act for it. */
     TaskSearch searchTask(String taskId) {
         TaskSearch failure = new TaskSearch(List.of(), List.of(location.id()), List.of());
-        if (createView().error() != null) {
+        if (createView().error() != null && !client.hasFailoverWitnesses()) {
             return failure;
         }
         try {

@@ -34,6 +34,14 @@ const listConditions = ({ status, error, status_age_ms: statusAgeMs, event_age_m
     warnOfCount(status.failing_task_count, "task", "failing"),
     warnOfCount(status.delayed_move_count, "move", "delayed"),
     [status.pending_task_count > 0, "warning", "!", `${formatCount(status.pending_task_count)} pending`],
+    ...(status.failover_tables ?? []).flatMap(
+      /** @returns {Rule[]} */
+      ({ origin, home, acting, witness_count: witnessCount }) => [
+        [acting && !home, "warning", "!", `Acts for ${origin}`],
+        [home && !acting, "warning", "!", `Does not act for ${origin}`],
+        [acting && witnessCount < 3, "warning", "!", `Witness of ${origin} lost`],
+      ],
+    ),
     [status.failure_tolerance < 1, "warning", "!", "Tolerates no crash"],
     [eventAgeMs > MAX_EVENT_AGE_MS, "warning", "!", "No event stream"],
     [status.draining, "info", "↓", "Draining"],

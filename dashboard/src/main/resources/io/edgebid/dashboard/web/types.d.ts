@@ -123,6 +123,7 @@ interface SiteStatus {
   shedding: boolean;
   draining: boolean;
   draining_machines: number[];
+  failover_tables?: { origin: string; home: boolean; acting: boolean; witness_count: number }[];
 }
 
 interface SiteView {

@@ -10,6 +10,7 @@ import io.edgebid.gateway.protocol.AdapterEndpoint;
 import java.net.URI;
 import java.util.ArrayList;
 import java.util.HexFormat;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -23,6 +24,9 @@ public final class Discovery {
     private record ReadyTask(TaskStatus status, URI endpoint) {}
 
     private final SiteClient site;
+    /** As last listed. Only one listing is under way at a time. */
+    private final Map<String, TaskStatus> statusesById = new LinkedHashMap<>();
+
     private final String siteId;
     /** Callers share a listing that is under way, so the site serves at most one at a time. */
     private @Nullable CompletableFuture<List<ReadyTask>> listing;
@@ -88,9 +92,14 @@ public final class Discovery {
     /** Omits conversations, which only a gateway can call. */
     private synchronized CompletableFuture<List<ReadyTask>> listReadyTasks() {
         if (listing == null || listing.isDone()) {
-            listing = site.listTasks().thenApply(statuses -> {
+            listing = site.getTaskListing().thenApply(page -> {
+                // An acting witness does not know the origin's other tasks, which may still run.
+                if (page.incomplete() == null) {
+                    statusesById.clear();
+                }
+                page.tasks().forEach(status -> statusesById.put(status.id(), status));
                 List<ReadyTask> tasks = new ArrayList<>();
-                for (TaskStatus status : statuses) {
+                for (TaskStatus status : statusesById.values()) {
                     String text = status.ready() && status.endpoint() != null ? status.endpoint() : "";
                     URI endpoint = Endpoints.parseEndpoint(text);
                     if (endpoint != null && AdapterEndpoint.parseEndpoint(text) == null) {

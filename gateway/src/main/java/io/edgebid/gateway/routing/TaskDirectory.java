@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNullElse;
 import io.edgebid.api.EventFilter;
 import io.edgebid.api.EventType;
 import io.edgebid.api.TaskEvent;
+import io.edgebid.api.TaskListing;
 import io.edgebid.api.TaskState;
 import io.edgebid.api.TaskStatus;
 import io.edgebid.client.EventSubscription;
@@ -23,7 +24,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Follows all tasks of an origin through one event stream. A route's fencing token never falls. While the origin is down,
- * the routes stay as they are. Thread-safe.
+ * the routes stay as they are, except those of failover tasks, which follow the acting origin. Thread-safe.
  */
 public final class TaskDirectory implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(TaskDirectory.class);
@@ -87,7 +88,7 @@ public final class TaskDirectory implements AutoCloseable {
         } else if (listingDue) {
             listingDue = false;
             eventsDuringListing = new ArrayList<>();
-            var _ = site.listTasks().whenComplete(this::handleListing);
+            var _ = site.getTaskListing().whenComplete(this::handleListing);
         }
         String taskId = event.task();
         if (taskId != null) {
@@ -95,16 +96,21 @@ public final class TaskDirectory implements AutoCloseable {
         }
     }
 
-    private synchronized void handleListing(@Nullable List<TaskStatus> tasks, @Nullable Throwable failure) {
+    private synchronized void handleListing(@Nullable TaskListing listing, @Nullable Throwable failure) {
         List<TaskEvent> events = requireNonNullElse(eventsDuringListing, List.of());
         eventsDuringListing = null;
-        if (tasks == null) {
+        if (listing == null) {
             LOG.warn("cannot list the site's tasks: {}", String.valueOf(failure));
             listingDue = true;
             return;
         }
         Map<String, TaskRoute> listed = new HashMap<>();
-        for (TaskStatus task : tasks) {
+        if (listing.incomplete() != null) {
+            // A later gap shows when the missing tasks can be listed again.
+            listed.putAll(routesByTask);
+        }
+        for (TaskStatus task : listing.tasks()) {
+            listed.remove(task.id());
             if (task.state() == TaskState.RUNNING || task.state() == TaskState.PENDING) {
                 listed.put(
                         task.id(),

@@ -49,6 +49,10 @@ record AnswerCheck(RunIndex run, Consumer<Violation> violations) {
         long answeredUs = requireNonNullElse(answer.answeredUs(), Interval.NEVER);
         Interval wait = new Interval(line.scheduledUs(), Math.min(answeredUs, deadlineUs));
         if ((answer.isDefinite() && answeredUs <= deadlineUs)
+                // The history has only the origin's answers.
+                || (request instanceof TaskRequest taskRequest
+                        && FailoverCheck.mayLackAuthority(
+                                run, run.getTask(taskRequest.task()).findSubmit(), wait))
                 || run.getFaults().listQuorumOutages(request.site()).stream()
                         .anyMatch(outage -> outage.overlaps(wait))) {
             return;

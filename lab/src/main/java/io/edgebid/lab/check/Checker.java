@@ -21,6 +21,7 @@ public final class Checker {
         new SingleOwnerCheck(run, violations::add).checkRun();
         new DurabilityCheck(run, violations::add).checkRun();
         new ContinuityCheck(run, violations::add).checkRun();
+        new FailoverCheck(run, violations::add).checkRun();
         new StateCheck(run, violations::add).checkRun();
         new AnswerCheck(run, violations::add).checkRun();
         new HoldExpiryCheck(run, violations::add).checkRun();

@@ -33,7 +33,9 @@ public record ContinuityCheck(RunIndex run, Consumer<Violation> violations) {
                 continue;
             }
             for (Execution execution : task.executions()) {
-                if (execution.stopReason() != Reason.LEASE_EXPIRED) {
+                if (execution.stopReason() != Reason.LEASE_EXPIRED
+                        || FailoverCheck.mayLackAuthority(
+                                run, submit, new Interval(execution.stopUs(), execution.stopUs()))) {
                     continue;
                 }
                 if (execution.site().equals(submit.site())) {

@@ -37,6 +37,10 @@ public enum Rule {
     MOVE_DROPPED("P3"),
     /** A {@code return} task does not run at its origin in time after a cut from its host. */
     RETURN_OVERDUE("P3"),
+    /** A {@code failover} task does not run again within 12 s of its origin's outage. */
+    FAILOVER_OVERDUE("P3"),
+    /** A {@code failover} task at another site loses its lease, although only its origin has failed. */
+    STOPPED_BY_ORIGIN_OUTAGE("P3"),
     /** The loss of two nodes of five or more stops a task of their own site on another machine. */
     STOPPED_BY_TWO_FAILURES("P3"),
     /** A task starts from bytes that were never its state. */

@@ -161,7 +161,8 @@ public record City(@Nullable String name, List<CitySite> sites, List<CityLink> l
                     originFractions,
                     disconnectTimeoutS,
                     maxDisconnectTimeoutS,
-                    failoverWitnesses);
+                    failoverWitnesses,
+                    null);
         }
 
         public static CitySite of(String id, @Nullable String district, int uplinkMbps, List<MachineGroup> machines) {
@@ -271,7 +272,8 @@ public record City(@Nullable String name, List<CitySite> sites, List<CityLink> l
                     originFractions,
                     disconnectTimeoutS,
                     maxDisconnectTimeoutS,
-                    failoverWitnesses);
+                    failoverWitnesses,
+                    null);
         }
 
         public Site toSite(int processCount) {

@@ -13,6 +13,7 @@ import io.edgebid.api.TaskSubmission;
 import io.edgebid.core.model.NodeId;
 import io.edgebid.core.model.Resources;
 import io.edgebid.core.model.Site;
+import io.edgebid.core.model.SitePolicy;
 import io.edgebid.lab.emulation.DiskSpec;
 import io.edgebid.lab.emulation.Link;
 import io.edgebid.lab.emulation.LinkFaults;
@@ -255,6 +256,13 @@ public sealed interface WorkloadEvent {
             return onOriginUnreachable == null
                     ? origin.policy().requiresOriginLease()
                     : onOriginUnreachable == OnOriginUnreachable.RETURN;
+        }
+
+        /** Returns whether it belongs to the failover table of {@code origin}. */
+        public boolean requiresFailover(Site origin) {
+            return onOriginUnreachable == null
+                    ? origin.policy().onOriginUnreachable() == SitePolicy.OnOriginUnreachable.FAILOVER
+                    : onOriginUnreachable == OnOriginUnreachable.FAILOVER;
         }
 
         public Resources getResources() {

@@ -417,8 +417,11 @@ public final class SimulatedNode {
                 return;
             }
             openCalls.add(sendReply);
+            // As the kernel's time of arrival does, this makes a request age while its process is paused.
+            long firstSentNanos = loop.nanoTime() - request.getAgeNanos();
             loop.dispatch(() -> node.handleRequest(
                     request,
+                    () -> loop.nanoTime() - firstSentNanos,
                     reply -> loop.emit(() -> {
                         if (openCalls.remove(sendReply)) {
                             sendReply.accept(reply);

@@ -6,67 +6,42 @@ import static io.edgebid.lab.simulation.CityFixture.isFrom;
 import static io.edgebid.lab.simulation.CityFixture.isTo;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.google.protobuf.ByteString;
 import io.edgebid.core.model.Formats;
 import io.edgebid.core.model.SitePolicy;
-import io.edgebid.core.model.Timing;
 import io.edgebid.core.proto.Answer;
 import io.edgebid.core.proto.ClientReply;
 import io.edgebid.core.proto.ClientRequest;
 import io.edgebid.core.proto.ErrorCode;
 import io.edgebid.core.proto.Event;
 import io.edgebid.core.proto.EventCursor;
-import io.edgebid.core.proto.EventGap;
 import io.edgebid.core.proto.EventKind;
+import io.edgebid.core.proto.EventPage;
 import io.edgebid.core.proto.EventQuery;
+import io.edgebid.core.proto.FailoverTableView;
 import io.edgebid.core.proto.ListTasks;
 import io.edgebid.core.proto.Outcome;
-import io.edgebid.core.proto.RequestError;
 import io.edgebid.core.proto.SiteMessage;
 import io.edgebid.core.proto.SubmitTask;
 import io.edgebid.core.proto.TaskPage;
 import io.edgebid.core.proto.TaskSpec;
+import io.edgebid.core.proto.TaskSpecs;
 import io.edgebid.core.proto.TaskState;
 import io.edgebid.core.proto.TaskView;
-import io.edgebid.lab.check.Checker;
 import io.edgebid.lab.check.Execution;
-import io.edgebid.lab.check.Rule;
-import io.edgebid.lab.check.Violation;
-import io.edgebid.lab.scenario.City.CitySite;
-import io.edgebid.lab.scenario.City.MachineGroup;
 import io.edgebid.lab.scenario.WorkloadEvent.DiskState;
 import io.edgebid.lab.simulation.CityFixture;
 import io.edgebid.lab.simulation.CityFixture.FrameCapture;
 import io.edgebid.lab.simulation.SimulatedNode;
 import io.edgebid.lab.simulation.StateRecorder;
-import io.edgebid.lab.simulation.StateRecorder.RecordedExecution;
-import io.edgebid.node.executor.SimulatedStates;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Tasks with {@code on_origin_unreachable: failover}, whose origin is "home" and whose witnesses are "a", "b" and "c". */
-class SiteFailoverTest {
-    private static final List<String> WITNESSES = List.of("a", "b", "c");
-
-    private CityFixture city = startCity(CityFixture.builder(), SitePolicy.NONE);
-    private boolean rolledBack;
-
-    @AfterEach
-    void checkSafety() {
-        // A site whose disks were rolled back reuses the log indexes by which the other rules read its ledger.
-        assertThat(Checker.findViolations(city.getSimulation().createRecord(List.of())))
-                .extracting(Violation::rule)
-                .doesNotContain(Rule.OVERLAPPING_EXECUTIONS, Rule.FENCING_TOKEN_ORDER);
-        if (!rolledBack) {
-            city.assertSafety();
-        }
-    }
-
+/** Elections, takeovers and handbacks of a failover table. */
+class SiteFailoverTest extends AbstractFailoverTest {
     @Test
     void runsAtItsOriginAndMovesLikeAnyTask() {
         Answer submitted = city.submitTask("home", createFailoverTask("camera"));
@@ -137,12 +112,23 @@ class SiteFailoverTest {
         cutPower("home");
         city.advanceMillis(12_000);
 
-        List<RecordedExecution> executions = states.listExecutions("camera");
-        assertThat(executions).hasSize(2);
-        ByteString oldest = executions.getFirst().getStateAt(cutNanos - Timing.fromMillis(10_000));
-        assertThat(SimulatedStates.readResultCount(executions.getLast().getInitialState())
-                        .orElse(0))
-                .isGreaterThan(SimulatedStates.readResultCount(oldest).orElseThrow());
+        assertStateIsRecent(states, cutNanos);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"a", "b", "c"})
+    void restartsATaskFromARecentStateIfAWitnessFailsWithTheOrigin(String witness) {
+        StateRecorder states = new StateRecorder(city.getSimulation(), (_, _) -> 100_000);
+        city.submitTask("home", createFailoverTask("camera"));
+        city.advanceMillis(25_000);
+        long cutNanos = city.getSimulation().getEvents().getNowNanos();
+
+        cutPower(witness);
+        cutPower("home");
+        city.advanceMillis(13_000);
+
+        assertThat(city.listRunningSites("camera")).hasSize(1);
+        assertStateIsRecent(states, cutNanos);
     }
 
     @ParameterizedTest
@@ -387,21 +373,79 @@ class SiteFailoverTest {
     }
 
     @Test
-    void hasAGapInItsEventsOnlyAfterAnotherSiteHasActed() {
+    void hasAGapInItsEventsAfterEachTakeoverAndKeepsTheEarlierOnes() {
         city.submitTask("home", createFailoverTask("camera"));
-        ClientRequest.Builder query = ClientRequest.newBuilder().setListEvents(EventQuery.getDefaultInstance());
-        EventCursor cursor = city.callSite("home", query).getEvents().getEnd();
-        query.getListEventsBuilder().setAfter(cursor);
+        ClientRequest.Builder query = ClientRequest.newBuilder()
+                .setListEvents(EventQuery.newBuilder()
+                        .setStream(true)
+                        .setAfter(EventCursor.getDefaultInstance())
+                        .addKinds(EventKind.EVENT_KIND_PLACED));
 
         city.getLeader("home").kill();
         city.advanceMillis(5000);
-        assertThat(city.callSite("home", query).getEvents().getGap()).isEqualTo(EventGap.EVENT_GAP_NONE);
+        city.partitionSites("home");
+        city.advanceMillis(12_000);
+        assertThat(city.callSite("home", query).getEvents().getIncomplete()).isTrue();
+        city.healCuts();
+        city.advanceMillis(15_000);
+
+        EventPage page = city.callSite("home", query).getEvents();
+        assertThat(page.getIncomplete()).isFalse();
+        assertThat(page.getEventsList())
+                .extracting(Event::getKind)
+                .startsWith(EventKind.EVENT_KIND_PLACED, EventKind.EVENT_KIND_GAP)
+                .endsWith(EventKind.EVENT_KIND_GAP, EventKind.EVENT_KIND_GAP);
+    }
+
+    @Test
+    void answersNoQuestionAboutFailoverTasksWronglyWhileAWitnessActs() {
+        city.submitTask("home", createFailoverTask("camera"));
+        city.submitTask("home", createTask("ordinary"));
+        ClientRequest.Builder listing = ClientRequest.newBuilder().setListTasks(ListTasks.getDefaultInstance());
+        assertThat(city.callSite("home", listing).getTasks().getIncomplete()).isFalse();
 
         city.partitionSites("home");
         city.advanceMillis(12_000);
-        city.healCuts();
+
+        assertThat(city.callSite("home", listing).getTasks().getIncomplete()).isTrue();
+        assertThat(getError("home", createDiff(createFailoverTask("camera"))).getCode())
+                .isEqualTo(ErrorCode.ERROR_CODE_UNAVAILABLE);
+        assertThat(askWitness("a", createDiff(createFailoverTask("camera")))
+                        .getDiffs()
+                        .getTasks(0)
+                        .getExists())
+                .isTrue();
+        assertThat(getError("a", createDiff(createTask("ordinary")).setOrigin("home"))
+                        .getCode())
+                .isEqualTo(ErrorCode.ERROR_CODE_UNAVAILABLE);
+        assertThat(city.callSite("home", createDiff(createTask("ordinary")))
+                        .getDiffs()
+                        .getTasks(0)
+                        .getExists())
+                .isTrue();
+    }
+
+    @Test
+    void showsWhoActsAndCountsThePendingTasks() {
+        city.submitTask("home", createFailoverTask("camera").setLatencyLimitMs(0.5));
+        FailoverTableView.Builder table = FailoverTableView.newBuilder().setOrigin("home");
+        assertThat(city.getSite("a").getFailoverTablesList()).containsExactly(table.build());
+        assertThat(city.getSite("home").getFailoverTablesList())
+                .containsExactly(table.clone()
+                        .setHome(true)
+                        .setActing(true)
+                        .setWitnessCount(3)
+                        .build());
+
+        cutPower("c");
+        cutPower("home");
         city.advanceMillis(15_000);
-        assertThat(city.callSite("home", query).getEvents().getGap()).isEqualTo(EventGap.EVENT_GAP_EXPIRED);
+
+        assertThat(city.getSite("a").getFailoverTablesList())
+                .containsExactly(table.setActing(true)
+                        .setWitnessCount(2)
+                        .setPendingTaskCount(1)
+                        .build());
     }
 
     @Test
@@ -442,37 +486,7 @@ class SiteFailoverTest {
                 .isTrue();
     }
 
-    private void cutPower(String site) {
-        city.listNodes(site).forEach(SimulatedNode::cutPower);
-    }
-
-    private RequestError getError(String site, ClientRequest.Builder request) {
-        return city.awaitReply(city.startRequest(site, request)).getError();
-    }
-
-    private String getPutError(String site, TaskSpec.Builder spec) {
-        return getError(
-                        site,
-                        ClientRequest.newBuilder()
-                                .setPutTask(SubmitTask.newBuilder().setSpec(spec)))
-                .getDetail();
-    }
-
-    private ClientReply askWitness(String witness, ClientRequest.Builder request) {
-        return city.callSite(witness, request.setOrigin("home"));
-    }
-
-    private static TaskSpec.Builder createFailoverTask(String id) {
-        return createTask(id).setFailover(true);
-    }
-
-    private static CityFixture startCity(CityFixture.Builder builder, SitePolicy policy) {
-        CityFixture city = builder.addSite(CitySite.of("home", null, 1000, List.of(new MachineGroup(3, 4, 16_384)))
-                        .withPolicy(policy.withFailoverWitnesses(WITNESSES)))
-                .addSites("a", "b", "c", "d")
-                .startCity();
-        // A witness that has just started waits out the leases that it may have forgotten.
-        city.advanceMillis(3500);
-        return city;
+    private static ClientRequest.Builder createDiff(TaskSpec.Builder spec) {
+        return ClientRequest.newBuilder().setDiffTasks(TaskSpecs.newBuilder().addTasks(spec));
     }
 }

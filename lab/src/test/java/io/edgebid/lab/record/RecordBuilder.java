@@ -59,6 +59,7 @@ public final class RecordBuilder {
     private int machineCount = 3;
     private List<Device> declaredDevices;
     private SitePolicy policy = SitePolicy.NONE;
+    private boolean failover;
     private LedgerLine.Cause cause;
     private List<String> devices;
     private List<RunMetadata.Redeclaration> redeclarations;
@@ -148,6 +149,19 @@ public final class RecordBuilder {
     public RecordBuilder setDevicesOfEveryMachine(Device... declared) {
         declaredDevices = List.of(declared);
         return this;
+    }
+
+    /** Makes ORIGIN's tasks failover tasks, with the other two sites and a further one without links as its witnesses. */
+    public RecordBuilder enableFailover() {
+        failover = true;
+        return this;
+    }
+
+    private CitySite addWitnesses(CitySite site) {
+        return failover && site.id().equals(ORIGIN)
+                ? site.withPolicy(policy.withFailoverWitnesses(List.of(HOST, DISTANT, "witness"))
+                        .withOnOriginUnreachable(SitePolicy.OnOriginUnreachable.FAILOVER))
+                : site;
     }
 
     public RecordBuilder setPolicyOfEverySite(SitePolicy policy) {
@@ -396,13 +410,18 @@ public final class RecordBuilder {
         return new RunRecord(
                 new City(
                         CITY.name(),
-                        CITY.sites().stream()
+                        Stream.concat(
+                                        CITY.sites().stream(),
+                                        Stream.of(CitySite.of(
+                                                        "witness", null, 50, List.of(new MachineGroup(3, 2, 200))))
+                                                .filter(_ -> failover))
                                 .map(site -> CitySite.of(
                                                 site.id(),
                                                 site.district(),
                                                 site.uplinkMbps(),
                                                 List.of(new MachineGroup(machineCount, 2, 200, declaredDevices)))
                                         .withPolicy(policy))
+                                .map(this::addWitnesses)
                                 .toList(),
                         CITY.links()),
                 new RunMetadata(

@@ -50,14 +50,17 @@ final class EventConversions {
     static Set<EventKind> parseKinds(String text) {
         Set<EventKind> kinds = EnumSet.noneOf(EventKind.class);
         for (String name : text.split(",", -1)) {
-            try {
-                kinds.add(EventKind.valueOf(KIND_PREFIX + name.strip().toUpperCase(Locale.ROOT)));
-            } catch (IllegalArgumentException e) {
-                String knownTypes = EnumSet.range(EventType.PLACED, EventType.QUARANTINE_ENDED)
-                        .toString();
-                throw new IllegalArgumentException(
-                        "type must list values from " + knownTypes.toLowerCase(Locale.ROOT) + ", got " + name, e);
-            }
+            String kindName = KIND_PREFIX + name.strip().toUpperCase(Locale.ROOT);
+            // A gap is sent whatever the types.
+            kinds.add(EnumSet.complementOf(EnumSet.of(EventKind.EVENT_KIND_GAP)).stream()
+                    .filter(kind -> kind.name().equals(kindName))
+                    .findFirst()
+                    .orElseThrow(() -> new IllegalArgumentException("type must list values from %s, got %s"
+                            .formatted(
+                                    EnumSet.range(EventType.PLACED, EventType.QUARANTINE_ENDED)
+                                            .toString()
+                                            .toLowerCase(Locale.ROOT),
+                                    name))));
         }
         return kinds;
     }
@@ -71,8 +74,9 @@ final class EventConversions {
                     EventType.GAP, formatCursor(page.getStart()), now, GAP_CODES.get(page.getGap())));
         }
         lines.addAll(toTaskEvents(page));
-        if (page.getEventsCount() == 0) {
-            lines.add(TaskEvent.createMarker(EventType.HEARTBEAT, formatCursor(page.getEnd()), now, null));
+        if (page.getEventsCount() == 0 || (page.getIncomplete() && !page.getTruncated())) {
+            String reason = page.getIncomplete() ? TaskEvent.INCOMPLETE_REASON : null;
+            lines.add(TaskEvent.createMarker(EventType.HEARTBEAT, formatCursor(page.getEnd()), now, reason));
         }
         return lines;
     }
@@ -109,7 +113,7 @@ final class EventConversions {
                 details.hasWaitMicros() ? toMillis(details.getWaitMicros()) : null,
                 details.getMove().hasReason()
                         ? ApiConversions.REFUSAL_CODES.get(details.getMove().getReason())
-                        : null,
+                        : event.getKind() == EventKind.EVENT_KIND_GAP ? TaskEvent.TAKEOVER_REASON : null,
                 details.hasMove() ? toMove(details.getMove()) : null,
                 ApiConversions.emptyToNull(details.getDetail()),
                 details.getFailureCount() > 0 ? details.getFailureCount() : null,

@@ -101,7 +101,7 @@ final class EventRoutes {
 
         StreamSource(String origin, EventQuery.Builder query) {
             this.origin = origin;
-            this.query = query;
+            this.query = query.setStream(true);
         }
 
         @Override

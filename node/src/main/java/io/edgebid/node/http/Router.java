@@ -1,6 +1,7 @@
 package io.edgebid.node.http;
 
 import io.edgebid.api.ApiLimits;
+import io.edgebid.api.TaskIds;
 import io.edgebid.core.proto.ClientReply;
 import io.edgebid.core.proto.ClientRequest;
 import io.edgebid.node.config.TokenFile.Role;
@@ -75,7 +76,7 @@ public final class Router {
             String template,
             BiConsumer<ApiRequest, ClientRequest.Builder> operationSetter,
             Function<ClientReply, Object> replyConverter) {
-        boolean taskRoute = template.startsWith("/v1/task");
+        boolean taskRoute = TaskIds.isTaskRoute(template);
         addRoute(method, template, (request, responder) -> {
             ClientRequest.Builder call = ClientRequest.newBuilder().setIdempotencyKey(request.parseIdempotencyKey());
             call.setOrigin(taskRoute ? request.parseOrigin() : "");

@@ -51,7 +51,17 @@ public final class SiteConversions {
                 ApiConversions.emptyToNull(site.getDistrict()),
                 new TreeMap<>(site.getPolicyMap()),
                 site.getOriginFractionsCount() == 0 ? null : new TreeMap<>(site.getOriginFractionsMap()),
-                ApiConversions.toOnOriginUnreachable(site.getOriginLeaseRequired(), site.getFailover()));
+                ApiConversions.toOnOriginUnreachable(site.getOriginLeaseRequired(), site.getFailover()),
+                site.getFailoverTablesCount() == 0
+                        ? null
+                        : site.getFailoverTablesList().stream()
+                                .map(table -> new SiteStatus.FailoverTable(
+                                        table.getOrigin(),
+                                        table.getHome(),
+                                        table.getActing(),
+                                        table.getWitnessCount(),
+                                        table.getPendingTaskCount()))
+                                .toList());
     }
 
     static GuestListing toGuestListing(GuestPage page) {

@@ -21,6 +21,7 @@ final class TaskListingSource implements PagedResponses.Source {
     private final int limit;
     private String afterId;
     private int taskCount;
+    private boolean incomplete;
     private boolean ended;
 
     TaskListingSource(ApiRequest request) {
@@ -63,8 +64,10 @@ final class TaskListingSource implements PagedResponses.Source {
         }
         boolean truncated = reply.getTasks().getTruncated();
         ended = !truncated || taskCount >= limit;
+        incomplete |= reply.getTasks().getIncomplete();
         if (ended) {
-            json.writeBytes((truncated ? "],\"next_after\":" + Json.toText(afterId) + "}" : "]}").getBytes(UTF_8));
+            String nextAfter = truncated ? ",\"next_after\":" + Json.toText(afterId) : "";
+            json.writeBytes(("]" + nextAfter + (incomplete ? ",\"incomplete\":true}" : "}")).getBytes(UTF_8));
         }
         return json.toByteArray();
     }

@@ -2,7 +2,7 @@ package io.edgebid.node.metrics;
 
 import io.edgebid.api.NodeInfo;
 import io.edgebid.core.model.NodeId;
-import io.edgebid.core.model.TableIds;
+import io.edgebid.core.proto.Assignment;
 import io.edgebid.node.http.ApiServer;
 import io.edgebid.node.platform.LogBuffer;
 import io.edgebid.node.runtime.Node;
@@ -73,11 +73,10 @@ public final class NodeMetrics {
                 () -> node.getStatus().voter() ? 1 : 0);
         registry.addGauge(
                 "executions",
-                "Tasks that this node is running.",
+                "Tasks that this node is running. Those of a site's failover table have the origin SITE/failover.",
                 "origin",
                 sink -> node.listRunningAssignments().stream()
-                        .collect(Collectors.groupingBy(
-                                assignment -> TableIds.getSiteId(assignment.getOrigin()), Collectors.counting()))
+                        .collect(Collectors.groupingBy(Assignment::getOrigin, Collectors.counting()))
                         .forEach((origin, count) -> sink.call(count.doubleValue(), origin)));
         new ExecutionMetrics(registry, node::listRunningAssignments);
         registry.addCounter(

@@ -1,5 +1,6 @@
 package io.edgebid.node.metrics;
 
+import io.edgebid.core.proto.FailoverTableView;
 import io.edgebid.core.proto.ResourceView;
 import io.edgebid.core.proto.SiteView;
 import io.edgebid.node.runtime.SiteStatistics;
@@ -90,6 +91,23 @@ final class SiteMetrics {
                 "Further tasks of a model that fit on machines that have loaded it.",
                 (site, sink) -> site.view().getWarmRoomMap().forEach((model, count) -> sink.call(count, model)),
                 "model");
+        addGauges(
+                "acting_origin",
+                "1 while this site manages the failover tasks of an origin, as their home or as a witness.",
+                (site, sink) -> site.view()
+                        .getFailoverTablesList()
+                        .forEach(table -> sink.call(
+                                table.getActing() ? 1 : 0, table.getOrigin(), table.getHome() ? "home" : "witness")),
+                "origin",
+                "role");
+        addTableCount(
+                "failover_witnesses",
+                "Witnesses of an origin that this site reaches as its acting origin, and that have a vote.",
+                FailoverTableView::getWitnessCount);
+        addTableCount(
+                "failover_pending_tasks",
+                "Pending failover tasks of an origin that this site acts for.",
+                FailoverTableView::getPendingTaskCount);
         addGauge("holds", "Unconfirmed holds.", SiteStatistics::holdCount);
         addGauge(
                 "oldest_hold_age_seconds",
@@ -123,6 +141,16 @@ final class SiteMetrics {
                     sink.call(scale * amount.applyAsLong(view.getCapacity()) - committed - held, "free");
                 },
                 "state");
+    }
+
+    private void addTableCount(String name, String help, ToLongFunction<FailoverTableView> count) {
+        addGauges(
+                name,
+                help,
+                (site, sink) -> site.view().getFailoverTablesList().stream()
+                        .filter(FailoverTableView::getActing)
+                        .forEach(table -> sink.call((double) count.applyAsLong(table), table.getOrigin())),
+                "origin");
     }
 
     private void addCount(String name, String help, ToLongFunction<SiteView> count) {

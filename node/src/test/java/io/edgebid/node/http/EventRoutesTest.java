@@ -72,7 +72,8 @@ class EventRoutesTest {
         EventQuery.Builder expected = EventQuery.newBuilder()
                 .setTaskId("gate")
                 .addKinds(EventKind.EVENT_KIND_STARTED)
-                .addKinds(EventKind.EVENT_KIND_READY);
+                .addKinds(EventKind.EVENT_KIND_READY)
+                .setStream(true);
         assertThat(server.requests.get(0).getListEvents())
                 .isEqualTo(expected.setAfter(createCursor(1)).build());
         assertThat(server.requests.get(1).getListEvents())

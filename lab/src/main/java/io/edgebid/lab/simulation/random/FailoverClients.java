@@ -16,10 +16,13 @@ import io.edgebid.core.proto.TaskState;
 import io.edgebid.core.proto.TaskView;
 import io.edgebid.lab.check.Execution;
 import io.edgebid.lab.check.RunIndex;
+import io.edgebid.lab.recorder.ExecutionLine.Reason;
 import io.edgebid.lab.simulation.RequestSender;
 import io.edgebid.lab.simulation.SimulatedCity;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
@@ -43,6 +46,9 @@ final class FailoverClients {
         boolean exists;
         boolean cancelSent;
         boolean ended;
+        /** Of its offloads, recalls and updates. */
+        final Map<ClientRequest, Answer> answersByRequest = new LinkedHashMap<>();
+
         int minMemoryMib;
         long stoppedUs = Long.MAX_VALUE;
         long completedUs = Long.MAX_VALUE;
@@ -111,7 +117,30 @@ final class FailoverClients {
         if (failures.isEmpty() && slotCount != runningCount) {
             failures.add("%d slots are committed for %d running tasks".formatted(slotCount, runningCount));
         }
+        // Last, since a request whose answer was lost moves its task again.
+        tasks.forEach(
+                task -> task.answersByRequest.forEach((request, answer) -> repeatRequest(run, task, request, answer)));
         return failures;
+    }
+
+    private void repeatRequest(RunIndex run, Promises task, ClientRequest request, Answer expected) {
+        Answer repeated = city.callSite(task.origin.id(), request).getAnswer();
+        // Only the winner may have had this answer, so it can be lost if that execution's lease or machine was lost
+        // too.
+        boolean lostWithWinner = expected.getStarted()
+                && !request.hasPutTask()
+                && run.getTask(expected.getTaskId()).executions().stream()
+                        .anyMatch(execution -> execution.fencingToken() == expected.getFencingToken()
+                                && (execution.stopReason() == null
+                                        ? !run.isRunningAtEnd(execution)
+                                        : execution.stopReason() == Reason.LEASE_EXPIRED));
+        if (!repeated.equals(expected) && !lostWithWinner) {
+            reportFailure(
+                    task,
+                    "answered %s with %s, and then with %s"
+                            .formatted(request.getIdempotencyKey(), expected, repeated)
+                            .replaceAll("\\s+", " "));
+        }
     }
 
     private static String findExecutionProblem(Promises task, List<Execution> executions) {
@@ -209,6 +238,9 @@ final class FailoverClients {
         task.busy = true;
         sendRequest(task, request, 0, reply -> {
             task.busy = false;
+            if (reply.hasAnswer() && !request.hasSubmit()) {
+                task.answersByRequest.put(request, reply.getAnswer());
+            }
             onReply.accept(reply);
         });
     }
