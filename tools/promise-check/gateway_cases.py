@@ -38,10 +38,11 @@ class GatewayChecker(StatefulChecker):
         self.stream_chats("all")
 
     @contextlib.contextmanager
-    def start_gateway(self):
+    def start_gateway(self, *options):
         """Yields its address."""
+        options = options or (*self.site_options, "--listen", "127.0.0.1:0")
         with (open(self.cluster.directory.with_name("gateway.log"), "wb") as log,
-              subprocess.Popen([EDGEBID, "gateway", *self.site_options, "--listen", "127.0.0.1:0"], stdout=subprocess.PIPE, stderr=log, text=True) as gateway):
+              subprocess.Popen([EDGEBID, "gateway", *options], stdout=subprocess.PIPE, stderr=log, text=True) as gateway):
             try:
                 yield urllib.parse.urlsplit(gateway.stdout.readline().split()[-1]).netloc
             finally:

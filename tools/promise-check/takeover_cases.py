@@ -85,9 +85,11 @@ class TakeoverToolChecker(TakeoverMixin, RolloutChecker):
 class TakeoverChatChecker(TakeoverMixin, GatewayChecker):
     def check_takeover_chats(self):
         """Kills the origin under 12 conversations, of which some have moved. Each must go on without it."""
-        stopped = threading.Event()
+        stopped, config_path = threading.Event(), self.cluster.directory.with_name("gateway.json")
+        config_path.write_text(json.dumps({"version": 1, "client_file": str(self.cluster.directory), "site": ORIGIN, "listen": "127.0.0.1:0",
+                                           "models": {"assistant": {"failover": True}}}))
         self.wait_until_acting()
-        with self.start_gateway() as address, concurrent.futures.ThreadPoolExecutor(CLIENT_COUNT) as pool:
+        with self.start_gateway("--config", config_path) as address, concurrent.futures.ThreadPoolExecutor(CLIENT_COUNT) as pool:
             try:
                 clients = [pool.submit(converse_until, stopped, address, index) for index in range(CLIENT_COUNT)]
                 with self.repeat_in_background(self.move_chat, 0.3):

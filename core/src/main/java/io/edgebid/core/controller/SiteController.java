@@ -357,6 +357,7 @@ public final class SiteController implements OriginController {
         components.blobs.drainFrames(frames);
         frames.addAll(firstNotices);
         firstNotices.clear();
+        failover.drainAnswers(frames);
         return frames;
     }
 

@@ -1,5 +1,6 @@
 package io.edgebid.core.failover;
 
+import java.util.function.Consumer;
 import io.edgebid.core.leader.EventWriter;
 import io.edgebid.core.leader.LeaderContext;
 import io.edgebid.core.leader.Output;
@@ -39,6 +40,7 @@ import java.util.function.LongSupplier;
 final class ActingOrigin {
     private final LeaderContext site;
     private final EventWriter siteEvents;
+    private final Consumer<Output.NodeFrame> answerSink;
     private final AuthorityLease lease;
     private final LeaderContext table;
     private final OriginController controller;
@@ -48,7 +50,8 @@ final class ActingOrigin {
     private final NavigableMap<Long, List<Runnable>> waitingBySequenceNumber = new TreeMap<>();
     private long roundTripsNanos = Timing.NEVER;
 
-    ActingOrigin(LeaderContext site, OriginController siteController, EventWriter siteEvents, Campaign won) {
+    ActingOrigin(LeaderContext site, OriginController siteController, EventWriter siteEvents, Consumer<Output.NodeFrame> answerSink, Campaign won) {
+        this.answerSink = answerSink;
         this.site = site;
         this.siteEvents = siteEvents;
         this.lease = won.getLease();
@@ -148,14 +151,16 @@ final class ActingOrigin {
         long sequenceNumber = reply.hasAnswer()
                 ? earlyAnswers.getOrDefault(answer, changes.getBindingSequenceNumber(answer.getTaskId()))
                 : changes.getBindingSequenceNumber();
+        Frame.Builder frame = Frame.newBuilder()
+                .setReply(ForwardedReply.newBuilder().setCallId(caller.callId()).setReply(reply));
         runWhenStored(sequenceNumber, () -> {
-            site.requireLeadership();
-            site.sendToNode(
-                    caller.node(),
-                    Frame.newBuilder()
-                            .setReply(ForwardedReply.newBuilder()
-                                    .setCallId(caller.callId())
-                                    .setReply(reply)));
+            if (reply.hasAnswer()) {
+                // Every later acting origin gives it too, so it needs nothing from this site's log.
+                answerSink.accept(new Output.NodeFrame(caller.node(), frame.build()));
+            } else {
+                site.requireLeadership();
+                site.sendToNode(caller.node(), frame);
+            }
         });
     }
 
@@ -263,7 +268,8 @@ final class ActingOrigin {
             changes.recordConfirm(message.getConfirm());
         }
         Runnable send = () -> table.getSendableMessages().add(host, message);
-        runWhenStored(sequenceNumber, leadershipRequired ? () -> site.runAfterCommit(send) : send);
+        // A deposed leader's stop does no harm, so it need not wait because a grant shares its output.
+        runWhenStored(sequenceNumber, leadershipRequired && !message.hasSuspend() ? () -> site.runAfterCommit(send) : send);
     }
 
     /** Runs {@code action} at the end of a batch. */

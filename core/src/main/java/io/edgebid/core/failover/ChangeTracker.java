@@ -102,6 +102,7 @@ final class ChangeTracker {
         List<TableRow> otherOutcomes = new ArrayList<>();
         Map<Answer, Long> earlyAnswers = new HashMap<>();
         TableHeader previousHeader = header;
+        long previousSequenceNumber = replicator.getLastSequenceNumber();
         for (LedgerRecord record : records) {
             switch (record.getChangeCase()) {
                 case PUT_TASK -> {
@@ -136,6 +137,10 @@ final class ChangeTracker {
         outcomesByTaskId.forEach(this::handleTask);
         if (!otherOutcomes.isEmpty()) {
             bindingSequenceNumber = replicator.appendRows(otherOutcomes);
+        }
+        // No client waits for the row of an early answer, so those of a burst can share messages.
+        if (bindingSequenceNumber - previousSequenceNumber > earlyAnswers.size()) {
+            replicator.markUrgent();
         }
         return earlyAnswers;
     }

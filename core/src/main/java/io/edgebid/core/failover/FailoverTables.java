@@ -1,5 +1,7 @@
 package io.edgebid.core.failover;
 
+import io.edgebid.core.leader.Output;
+import java.util.ArrayList;
 import io.edgebid.core.leader.EventWriter;
 import io.edgebid.core.leader.LeaderContext;
 import io.edgebid.core.model.FailoverTable;
@@ -36,6 +38,8 @@ public final class FailoverTables {
     private final Map<String, TableWitness> witnessesByOrigin = new LinkedHashMap<>();
     /** What this leader has sent to itself: between a table and its host, or from a witness. */
     private final Queue<Runnable> localInputs = new ArrayDeque<>();
+    /** Those that wait for no commit. */
+    private final List<Output.NodeFrame> answers = new ArrayList<>();
 
     public FailoverTables(
             LeaderContext context, OriginController site, EnvelopeRouter router, Quorum quorum, EventWriter events) {
@@ -58,7 +62,7 @@ public final class FailoverTables {
                 rolesByOrigin.put(
                         table.origin(),
                         new TableRole(
-                                context, table, isCampaignDue, won -> new ActingOrigin(context, site, events, won)));
+                                context, table, isCampaignDue, won -> new ActingOrigin(context, site, events, answers::add, won)));
             }
         }
         this.requests = new RequestRouter(context, site, rolesByOrigin);
@@ -114,6 +118,11 @@ public final class FailoverTables {
         if (acting != null) {
             acting.handleEnvelope(host, envelope, arrivalNanos);
         }
+    }
+
+    public void drainAnswers(List<Output.NodeFrame> frames) {
+        frames.addAll(answers);
+        answers.clear();
     }
 
     public void deliverLocalInputs() {

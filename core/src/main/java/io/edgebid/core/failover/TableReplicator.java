@@ -28,8 +28,8 @@ final class TableReplicator {
 
     /** What is on its way to one witness. */
     private static final class Transfer {
-        /** Of the unanswered writes, or {@link Timing#NEVER}. */
-        long sentNanos = Timing.NEVER;
+        /** The last sequence number in each unanswered message, or {@link Long#MAX_VALUE} for parts of a whole table. */
+        final NavigableMap<Long, Long> sequenceNumbersBySentNanos = new TreeMap<>();
 
         List<TableWrite> tableParts = List.of();
     }
@@ -42,6 +42,7 @@ final class TableReplicator {
     private TableVersion version;
     private long logBytes;
     private long storedSequenceNumber;
+    private long urgentSequenceNumber;
 
     TableReplicator(LeaderContext context, AuthorityLease lease, TableVersion version, List<TableRow> rows) {
         this.context = context;
@@ -53,6 +54,10 @@ final class TableReplicator {
     /** Returns the sequence number up to which a quorum has the table under this ballot; 0 until one has. */
     long getStoredSequenceNumber() {
         return storedSequenceNumber;
+    }
+
+    long getLastSequenceNumber() {
+        return version.getSequenceNumber();
     }
 
     /** Returns the sequence number of the last row. A successor that has one of {@code rows} has all before it. */
@@ -76,12 +81,20 @@ final class TableReplicator {
         return version.getSequenceNumber();
     }
 
+    /** Sends the rows so far without waiting for the replies to earlier ones. */
+    void markUrgent() {
+        urgentSequenceNumber = version.getSequenceNumber();
+    }
+
     /** Takes a reply that the lease has recorded. */
     void handleReply(String site, TableReply reply) {
         Transfer transfer = getTransfer(site);
-        if (reply.getSentNanos() >= transfer.sentNanos) {
-            transfer.sentNanos = Timing.NEVER;
+        Map.Entry<Long, Long> answered = transfer.sequenceNumbersBySentNanos.floorEntry(reply.getSentNanos());
+        if (answered != null && reply.getVersion().getSequenceNumber() < answered.getValue()) {
+            // A message was lost, so the witness ignores those behind it.
+            transfer.sequenceNumbersBySentNanos.clear();
         }
+        transfer.sequenceNumbersBySentNanos.headMap(reply.getSentNanos(), true).clear();
         long commonSequenceNumber = Long.MAX_VALUE;
         for (Link link : lease.listLinks()) {
             long sequenceNumber = getSequenceNumber(link);
@@ -99,17 +112,40 @@ final class TableReplicator {
         }
     }
 
-    /** Sends each witness what it lacks, one message at a time. The reply to a renewal shows whether a message was lost. */
+    /**
+     * Sends each witness what it lacks, one message at a time unless a row is urgent. Each reply shows whether one was lost.
+     */
     void sendWrites() {
         for (Link link : lease.listLinks()) {
             Transfer transfer = getTransfer(link.site);
-            if (transfer.sentNanos == Timing.NEVER
-                    && link.reply.getGranted()
-                    && !link.reply.getVersion().equals(version)) {
-                transfer.sentNanos = context.getNowNanos();
-                lease.sendRequest(link, TableRequest.newBuilder().addAllWrites(listNextWrites(link.reply, transfer)));
+            if (!link.reply.getGranted() || link.reply.getVersion().equals(version)) {
+                continue;
+            }
+            NavigableMap<Long, Long> unanswered = transfer.sequenceNumbersBySentNanos;
+            if (unanswered.isEmpty()) {
+                sendMessage(link, transfer, listNextWrites(link.reply, transfer));
+                continue;
+            }
+            long lastSequenceNumber = unanswered.lastEntry().getValue();
+            // A witness that is silent or slow must answer first, or the messages to it would have no bound.
+            if (lastSequenceNumber < urgentSequenceNumber
+                    && context.getAge(unanswered.firstKey()) < Timing.REPLY_TIMEOUT
+                    && logBySequenceNumber.containsKey(lastSequenceNumber + 1)) {
+                sendMessage(link, transfer, listLoggedWrites(lastSequenceNumber + 1));
             }
         }
+    }
+
+    private void sendMessage(Link link, Transfer transfer, List<TableWrite> writes) {
+        transfer.sequenceNumbersBySentNanos.put(
+                context.getNowNanos(),
+                transfer.tableParts.isEmpty() ? writes.getLast().getVersion().getSequenceNumber() : Long.MAX_VALUE);
+        lease.sendRequest(link, TableRequest.newBuilder().addAllWrites(writes));
+    }
+
+    private List<TableWrite> listLoggedWrites(long firstSequenceNumber) {
+        return FrameLimits.takePrefix(
+                logBySequenceNumber.tailMap(firstSequenceNumber).values().iterator(), MAX_MESSAGE_BYTES);
     }
 
     private List<TableWrite> listNextWrites(TableReply reply, Transfer transfer) {
@@ -117,8 +153,7 @@ final class TableReplicator {
         TableWrite next = logBySequenceNumber.get(nextSequenceNumber);
         if (next != null && next.getPrevious().equals(reply.getVersion())) {
             transfer.tableParts = List.of();
-            return FrameLimits.takePrefix(
-                    logBySequenceNumber.tailMap(nextSequenceNumber).values().iterator(), MAX_MESSAGE_BYTES);
+            return listLoggedWrites(nextSequenceNumber);
         }
         boolean continued = !transfer.tableParts.isEmpty()
                 && transfer.tableParts.getFirst().getVersion().equals(reply.getStagedVersion());

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param idleTimeoutS after which its task ends
  * @param readyTimeoutS how long a request waits for its task, at first and after each interruption
+ * @param failover its task outlives the origin, and so stops there if that is cut off
  */
 public record ChatModel(
         @Nullable Integer acceleratorSlots,
@@ -23,8 +24,9 @@ public record ChatModel(
         @Nullable Integer priority,
         @Nullable List<String> allowedDistricts,
         @Nullable Integer idleTimeoutS,
-        @Nullable Integer readyTimeoutS) {
-    public static final ChatModel DEFAULT = new ChatModel(null, null, null, null, null, null, null, null);
+        @Nullable Integer readyTimeoutS,
+        @Nullable Boolean failover) {
+    public static final ChatModel DEFAULT = new ChatModel(null, null, null, null, null, null, null, null, null);
 
     private static final int MAX_TIMEOUT_S = 86_400;
 
@@ -58,7 +60,7 @@ public record ChatModel(
                 allowedDistricts,
                 null,
                 parameters,
-                // A reply needs only its gateway and its host.
-                OnOriginUnreachable.CONTINUE);
+                // Not the site's default: a reply needs only its gateway and its host.
+                Boolean.TRUE.equals(failover) ? OnOriginUnreachable.FAILOVER : OnOriginUnreachable.CONTINUE);
     }
 }
