@@ -14,8 +14,8 @@ The goal: a task can opt in, and then runs again within 12 s, with fencing and w
 To a host the table is one more origin, `SITE/failover`, whose term is its ballot. So the home site needs a lease like any guest's host, and ids, leases, retransmission and the reconciler work unchanged.
 The table's controller sees the acting site as a peer with a round trip of 0. The first directed tests passed at their first run.
 
-Every change of the acting leader is a takeover, so there is one recovery path and it runs often. The price: a task in a handover waits 6.2 s if any site is silent, preparations begin again,
-and a retried offload can move its task twice. If that matters in practice, the second option removes all three.
+Every change of the acting leader is a takeover, so there is one recovery path and it runs often. The price: a task in a handover waits 6.2 s if any site is silent, and preparations begin again.
+If that matters in practice, the second option removes both.
 
 ## Where it departs from the model-checked design
 
@@ -25,12 +25,51 @@ Only the simulator has checked these.
 |---|---|---|
 | A host lists its lease only if that is still valid | The table records which leases are over (`TableHeader`), before any effect of that leaves | A host's new leader does not know its lease. The origin's leader is also the home host's, so each leader change would have restarted every task at home |
 | A confirm travels beside the submission's row, and a missing row is made from a listing | The confirm waits for the row | Every execution then has a row. It costs a submission one more round trip |
-| Pending moves are asynchronous | They are waited for | The table has no local log, so one machine's crash would drop an acknowledged move |
+| Pending moves and the answers to offloads are asynchronous | Each is at two witnesses or at its winner before it leaves | The table has no local log, so one machine's crash would drop an acknowledged move, or repeat one |
 | A restarted witness copies from both others | It counts only in a quorum of all three, until an acting origin has heard both others since and has sent it the table | No protocol between witnesses. A first start and a replacement are the same case |
 | An epoch is `ballot * 2^20 + count` | The header has a limit on epochs, raised by 1,000 | Tokens stay short, and ballots cannot run out |
 | A witness waits out every lease | Not that of an earlier leader of the same voters | Grants and replies confirm the leadership first. Otherwise each leader change would cost 3 s |
 | Rank bits make ballots unique | A promise names its holder | The same effect |
 | Handback after 30 s | After 10 s | The origin's API is down for these tasks meanwhile, and a takeover stops no running task |
+
+## An answer that survives a takeover
+
+The first version stored an offload's answer at the witnesses without waiting. A retry at the successor found nothing, and moved the task again. A refusal could turn into a placement likewise.
+
+| Option | An offload's wait | What is left |
+|---|---|---|
+| The confirm and the answer each wait for the witnesses | Two more round trips | Nothing |
+| The request goes to the witnesses beside the bids, and the winner beside the confirm | Twice the round trip to the second witness, if that is farther than the winner. Witnesses are in other districts, so it usually is | The token and endpoint, if the winner fails too |
+| **The confirm carries the request, and the winner lists it** | The same | A retry is executed anew if the winner fails too, and the row that left with the answer reached no witness of the next quorum |
+
+No protocol has both an unchanged wait and nothing left. After two round trips only the origin and the winner know the token, so the loss of both loses it.
+
+Built, by kind of answer:
+
+- **Started at another site.** The successor reopens the listed request, and the winner's status answers it with the same token. It gives 503 for a task that no host has listed yet, since a refusal could be false.
+  The answer's row binds whatever follows, so a task has at most one answer that the witnesses lack.
+- **Being prepared.** The row with the open request leaves at the award, beside the prepare, and `OpenMove` derives the answer from that row alone. The winner could carry this one too, but the successor
+  adopts the task at its source, and could then serve no offload at all until every site has listed.
+- **Everything else waits**, including a start at the acting site, whose host fails with it.
+
+**The late update** of seed 1000001283 was the simulator's mistake. A real node dates a request by the kernel's time of arrival (`RequestAgeTest`), and refuses it after 2 s. The simulated one dated it when it resumed.
+It now ages there too. `returning_origin` pauses real nodes under updates without `If-Match`.
+
+**The state of 10.8 s** had its only copy outside the origin at the witness that died. A task at its origin now has copies at two witnesses, and `checkpoint_error` covers both.
+
+## Following a takeover
+
+- **Wrong guess:** that clients need only try the witnesses. An origin that is up and does not act answered listings and diffs without its failover tasks, so a gateway would have dropped their routes, and `apply` would have
+  updated them all at once as new tasks. Listings and heartbeats now say `incomplete`, and such a diff gets 503. Polling the witnesses instead would cost a dashboard of 120 sites 360 requests a second.
+- A leader's crash could lose a failover task's events without a gap, since they reach the site's log after their row reaches the witnesses. Each takeover now appends a gap as an event. The earlier gap moved the
+  horizon, which also discarded other tasks' unread events.
+- `offloadTask` without a key never asked a witness. The alert `DuplicateExecutions` counted failover tasks as running and not as assigned, so it would have fired at every origin that has one.
+- The gateway asked for `continue` whatever the site's default. The first run of `takeover_chats` showed that: 9 of 12 conversations stalled.
+
+**A lost origin.** Moving its rows into another site's own table would be a transaction between two tables, with a restart of each task. Instead the directory names a new home for the table (`inherited_origins`).
+Giving it away is then a handback, which stops nothing, and the tasks still outlive their new home. `site remove` cannot do that alone, since it does not change the directory.
+
+`city init` checks the witnesses and proposes some, but does not choose them. A choice that follows the inventory would replace two at once when sites are added, and that loses the table.
 
 ## Measured
 
