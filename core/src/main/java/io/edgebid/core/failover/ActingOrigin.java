@@ -1,6 +1,5 @@
 package io.edgebid.core.failover;
 
-import java.util.function.Consumer;
 import io.edgebid.core.leader.EventWriter;
 import io.edgebid.core.leader.LeaderContext;
 import io.edgebid.core.leader.Output;
@@ -31,6 +30,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 
 /**
@@ -50,7 +50,12 @@ final class ActingOrigin {
     private final NavigableMap<Long, List<Runnable>> waitingBySequenceNumber = new TreeMap<>();
     private long roundTripsNanos = Timing.NEVER;
 
-    ActingOrigin(LeaderContext site, OriginController siteController, EventWriter siteEvents, Consumer<Output.NodeFrame> answerSink, Campaign won) {
+    ActingOrigin(
+            LeaderContext site,
+            OriginController siteController,
+            EventWriter siteEvents,
+            Consumer<Output.NodeFrame> answerSink,
+            Campaign won) {
         this.answerSink = answerSink;
         this.site = site;
         this.siteEvents = siteEvents;
@@ -269,7 +274,8 @@ final class ActingOrigin {
         }
         Runnable send = () -> table.getSendableMessages().add(host, message);
         // A deposed leader's stop does no harm, so it need not wait because a grant shares its output.
-        runWhenStored(sequenceNumber, leadershipRequired && !message.hasSuspend() ? () -> site.runAfterCommit(send) : send);
+        runWhenStored(
+                sequenceNumber, leadershipRequired && !message.hasSuspend() ? () -> site.runAfterCommit(send) : send);
     }
 
     /** Runs {@code action} at the end of a batch. */

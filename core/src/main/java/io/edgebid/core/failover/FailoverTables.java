@@ -1,9 +1,8 @@
 package io.edgebid.core.failover;
 
-import io.edgebid.core.leader.Output;
-import java.util.ArrayList;
 import io.edgebid.core.leader.EventWriter;
 import io.edgebid.core.leader.LeaderContext;
+import io.edgebid.core.leader.Output;
 import io.edgebid.core.model.FailoverTable;
 import io.edgebid.core.model.Formats;
 import io.edgebid.core.model.Quorum;
@@ -19,6 +18,7 @@ import io.edgebid.core.proto.TableReply;
 import io.edgebid.core.proto.TableRequest;
 import io.edgebid.core.proto.TableRoute;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -62,7 +62,10 @@ public final class FailoverTables {
                 rolesByOrigin.put(
                         table.origin(),
                         new TableRole(
-                                context, table, isCampaignDue, won -> new ActingOrigin(context, site, events, answers::add, won)));
+                                context,
+                                table,
+                                isCampaignDue,
+                                won -> new ActingOrigin(context, site, events, answers::add, won)));
             }
         }
         this.requests = new RequestRouter(context, site, rolesByOrigin);

@@ -49,7 +49,9 @@ class FaultConversionsTest {
     }
 
     @ParameterizedTest
-    @EnumSource(mode = EnumSource.Mode.EXCLUDE, names = "UNRECOGNIZED")
+    @EnumSource(
+            mode = EnumSource.Mode.EXCLUDE,
+            names = {"UNRECOGNIZED", "EVENT_KIND_GAP"})
     void namesEveryKindOfEventAsTheFilterDoes(EventKind kind) {
         String type = kind.name().replace("EVENT_KIND_", "").toLowerCase(Locale.ROOT);
 

@@ -16,13 +16,13 @@ import io.edgebid.core.proto.TaskState;
 import io.edgebid.core.proto.TaskView;
 import io.edgebid.lab.check.Execution;
 import io.edgebid.lab.check.RunIndex;
-import io.edgebid.lab.recorder.ExecutionLine.Reason;
 import io.edgebid.lab.simulation.RequestSender;
 import io.edgebid.lab.simulation.SimulatedCity;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
@@ -85,7 +85,7 @@ final class FailoverClients {
     }
 
     /** Call it once the city has settled. Each origin must then act for its own tasks again. */
-    List<String> findFailures(RunIndex run) {
+    List<String> findFailures(RunIndex run, Set<String> restartedSites) {
         long endUs = city.getEvents().getNowUs();
         int runningCount = 0;
         for (Promises task : tasks) {
@@ -118,22 +118,26 @@ final class FailoverClients {
             failures.add("%d slots are committed for %d running tasks".formatted(slotCount, runningCount));
         }
         // Last, since a request whose answer was lost moves its task again.
-        tasks.forEach(
-                task -> task.answersByRequest.forEach((request, answer) -> repeatRequest(run, task, request, answer)));
+        tasks.forEach(task -> task.answersByRequest.forEach(
+                (request, answer) -> repeatRequest(run, restartedSites, task, request, answer)));
         return failures;
     }
 
-    private void repeatRequest(RunIndex run, Promises task, ClientRequest request, Answer expected) {
+    private void repeatRequest(
+            RunIndex run, Set<String> restartedSites, Promises task, ClientRequest request, Answer expected) {
         Answer repeated = city.callSite(task.origin.id(), request).getAnswer();
-        // Only the winner may have had this answer, so it can be lost if that execution's lease or machine was lost
-        // too.
+        // Only the winner may have had this answer, so it can be lost together with that execution, or with its
+        // completion.
         boolean lostWithWinner = expected.getStarted()
                 && !request.hasPutTask()
                 && run.getTask(expected.getTaskId()).executions().stream()
-                        .anyMatch(execution -> execution.fencingToken() == expected.getFencingToken()
-                                && (execution.stopReason() == null
-                                        ? !run.isRunningAtEnd(execution)
-                                        : execution.stopReason() == Reason.LEASE_EXPIRED));
+                        .filter(execution -> execution.fencingToken() == expected.getFencingToken())
+                        .anyMatch(execution -> switch (execution.stopReason()) {
+                            case null -> !run.isRunningAtEnd(execution);
+                            case LEASE_EXPIRED -> true;
+                            case COMPLETED -> restartedSites.contains(execution.site());
+                            default -> false;
+                        });
         if (!repeated.equals(expected) && !lostWithWinner) {
             reportFailure(
                     task,

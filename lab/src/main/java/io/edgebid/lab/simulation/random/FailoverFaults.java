@@ -32,6 +32,7 @@ final class FailoverFaults {
 
     private final Set<String> witnesses = new HashSet<>();
     private final Set<String> faultySites = new HashSet<>();
+    private final Set<String> restartedSites = new HashSet<>();
     private final List<UnaryOperator<LinkFaults>> cuts = new ArrayList<>();
     private int openCount;
     private boolean rolledBack;
@@ -49,6 +50,11 @@ final class FailoverFaults {
             }
         }
         this.staleWitness = random.nextInt(5) == 0 ? "" : drawElement(random, sites);
+    }
+
+    /** Returns the sites that have lost power as a whole. */
+    Set<String> getRestartedSites() {
+        return restartedSites;
     }
 
     boolean hasRolledBack() {
@@ -124,6 +130,7 @@ final class FailoverFaults {
                     ? drawElement(random, List.of(DiskState.values()))
                     : DiskState.INTACT;
             rolledBack |= disk != DiskState.INTACT;
+            restartedSites.add(site);
             nodes.forEach(SimulatedNode::cutPower);
             scheduleRepair(site, () -> nodes.forEach(node -> node.restart(disk)));
         } else if (kind == 6) {

@@ -68,7 +68,8 @@ final class FailoverRun {
             faults.scheduleReplacement(declared.sites().getFirst(), durationNanos);
             faults.runFaults(durationNanos);
             city.getEvents().advanceTime(SETTLING_NANOS);
-            failures.addAll(clients.findFailures(new RunIndex(city.createRecord(List.of()))));
+            failures.addAll(
+                    clients.findFailures(new RunIndex(city.createRecord(List.of())), faults.getRestartedSites()));
         } catch (RuntimeException e) {
             failures.add("exception at " + city.getEvents().getNowUs() + " us: " + RandomRun.formatStackTrace(e));
         }
