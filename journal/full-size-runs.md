@@ -167,3 +167,8 @@ The three runs were of 08013522, and cost 38 core-hours. The median host was 18 
   The slice overstates it: its few hosts fill up, and it waits longer than that origin did in the whole city.
 - **The hypervisor took 10 to 64% from seven hosts in one run, and from two in the next.** They were mostly other hosts, so a probe before a run cannot select good ones.
 - The faults of links were applied 230 to 260 ms late, behind a handshake with each supervisor. The driver now calls them all just before the clock starts.
+
+## Question for several hosts: `metro` with cheaper leaders, and `metro-faults`
+
+The slice has one origin that only submits. Where does the time go with all twenty, now that selection, the state store and the leader's loop have changed? And does the city survive `metro-faults`, which has never run at full size?
+The hosts are the third run's 144, so that only the code and the JVM differ. A further host runs the dashboard in a browser during `metro-faults`.
