@@ -11,10 +11,12 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -69,14 +71,24 @@ public record HostLayout(List<String> hosts, @Nullable String listenHost, int fi
         generator.createManifest(spec.directory().listNodes()).write(root);
     }
 
-    /** A site's first node leads at the start. Unrotated, those would share a third of the hosts if three divides their count. */
+    /**
+     * Returns the nodes in the order in which they get hosts. A site's first node leads at the start, and has many times the
+     * work of another. So it gets whichever of its site's hosts has the fewest leaders so far.
+     */
     private List<NodeId> orderNodes(Directory directory) {
         List<NodeId> ordered = new ArrayList<>();
-        int siteIndex = 0;
+        int[] leaderCounts = new int[hosts.size()];
         for (Site site : directory.getSites()) {
             List<Integer> indexes = new ArrayList<>(site.listNodes());
-            Collections.rotate(
-                    indexes.subList(0, Math.min(indexes.size(), Site.MIN_VOTER_COUNT)), siteIndex++ / hosts.size());
+            // These have different hosts in any order.
+            List<Integer> firstIndexes = indexes.subList(0, Math.min(indexes.size(), hosts.size()));
+            int firstPosition = ordered.size();
+            int leaderPosition = IntStream.range(firstPosition, firstPosition + firstIndexes.size())
+                    .boxed()
+                    .min(Comparator.comparingInt(position -> leaderCounts[position % hosts.size()]))
+                    .orElseThrow();
+            leaderCounts[leaderPosition % hosts.size()]++;
+            Collections.rotate(firstIndexes, leaderPosition - firstPosition);
             indexes.forEach(index -> ordered.add(new NodeId(site.id(), index)));
         }
         return ordered;

@@ -122,6 +122,16 @@ class ClusterSetupTest {
     }
 
     @Test
+    void givesEachFirstLeaderItsOwnHost() throws IOException {
+        new HostLayout(HOSTS, null, 10_000, 11_000).writeDirectories(createSpec(HOSTS.size(), 6), directory);
+
+        ClusterManifest manifest = ClusterManifest.read(directory);
+        assertThat(manifest.listSites())
+                .extracting(site -> manifest.listApiUrls(site).getFirst().getHost())
+                .containsExactlyInAnyOrderElementsOf(HOSTS);
+    }
+
+    @Test
     void rejectsAnInvalidHostLayout() {
         assertThatIllegalArgumentException()
                 .isThrownBy(
