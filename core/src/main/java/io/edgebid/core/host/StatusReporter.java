@@ -180,7 +180,8 @@ final class StatusReporter {
             return;
         }
         progressSender.recordGrant(grantor, grant.getProgressIdsList());
-        if (renewalLists.recordGrant(grantor, grant.getDigestMatched())) {
+        // During its upgrade, an origin can check a digest before its ledger's format lets it get progress.
+        if (renewalLists.recordGrant(grantor, grant.getDigestMatched() && states.acceptsProgress(grantor))) {
 
             siteLeases.advanceRenewal(grantor);
         }

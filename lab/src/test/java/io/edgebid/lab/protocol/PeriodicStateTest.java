@@ -6,13 +6,13 @@ import static io.edgebid.lab.simulation.CityFixture.isTo;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.edgebid.core.model.Checkpoints;
+import io.edgebid.core.model.Formats;
 import io.edgebid.core.proto.SiteMessage;
 import io.edgebid.lab.simulation.CityFixture;
 import io.edgebid.lab.simulation.SimulatedNode;
 import io.edgebid.lab.simulation.Transmission;
 import java.util.List;
 import java.util.function.Predicate;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /** Each small state of a guest is sent once to its host's leader and once to its origin, and again only if that is lost. */
@@ -22,11 +22,9 @@ class PeriodicStateTest extends AbstractCheckpointTest {
 
     private final List<String> taskIds = createIds(TASK, TASK_COUNT);
 
-    @BeforeEach
-    void startTasks() {
+    private void startTasks(CityFixture.Builder builder) {
         stateSize = STATE_BYTES;
-        startCity(CityFixture.builder()
-                .addSite(ORIGIN, 3, 0)
+        startCity(builder.addSite(ORIGIN, 3, 0)
                 .addSite(createSiteWithOneWorker(HOST, TASK_COUNT))
                 .addSite(createSiteWithOneWorker(SPARE, TASK_COUNT)));
         taskIds.forEach(id -> assertPlaced(submitToHost(ORIGIN, createTask(id).setMemoryMib(1), HOST), HOST));
@@ -35,6 +33,7 @@ class PeriodicStateTest extends AbstractCheckpointTest {
 
     @Test
     void changingStatesAreSentOnceAndListNoStatus() {
+        startTasks(CityFixture.builder());
         CityFixture.FrameCapture reports =
                 city.recordFrames(sent -> sent.frame().hasWorkerReport());
         CityFixture.FrameCapture envelopes = city.recordFrames(isTo(ORIGIN));
@@ -55,6 +54,7 @@ class PeriodicStateTest extends AbstractCheckpointTest {
 
     @Test
     void unchangedStatesAreNotSent() {
+        startTasks(CityFixture.builder());
         freezeState();
         CityFixture.FrameCapture frames = city.recordFrames(_ -> true);
 
@@ -71,6 +71,7 @@ class PeriodicStateTest extends AbstractCheckpointTest {
 
     @Test
     void lastStateThatTheLeaderMissesIsReportedAgain() {
+        startTasks(CityFixture.builder());
         assertLastStatesSurviveLoss(
                 city.interceptFrames(sent -> sent.frame().getWorkerReport().getExecutionsList().stream()
                         .anyMatch(status -> !status.getCheckpoint().getState().isEmpty())));
@@ -78,11 +79,13 @@ class PeriodicStateTest extends AbstractCheckpointTest {
 
     @Test
     void lastStateThatTheOriginMissesIsSentAgain() {
+        startTasks(CityFixture.builder());
         assertLastStatesSurviveLoss(city.interceptFrames(hasMessage(SiteMessage::hasProgress)));
     }
 
     @Test
     void statesThatDoNotReachTheOriginShowAnErrorUntilTheyDo() {
+        startTasks(CityFixture.builder());
         Predicate<SiteMessage> isLeaseRequest = SiteMessage::hasLeaseRequest;
         // An envelope with a renewal arrives without its states.
         CityFixture.FrameCapture lost =
@@ -110,6 +113,18 @@ class PeriodicStateTest extends AbstractCheckpointTest {
         lost.stopCapture();
         city.advanceMillis(5000);
         assertThat(listCheckpointErrors()).containsOnly("");
+    }
+
+    @Test
+    void originThatIsBeingUpgradedStillGetsStates() {
+        startTasks(CityFixture.builder().limitLedgerFormat(ORIGIN, Formats.RELEASE_0_5));
+        city.advanceMillis(12_000);
+
+        city.listNodes(HOST).forEach(SimulatedNode::cutPower);
+        city.runUntil(
+                () -> taskIds.stream().allMatch(id -> states.listExecutions(id).size() == 2), 20_000);
+
+        taskIds.forEach(this::assertAtMostTenSecondsLost);
     }
 
     /** Loses the host some time after its tasks' last states, of which {@code lost} has withheld some. */
