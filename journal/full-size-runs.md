@@ -172,3 +172,24 @@ The three runs were of 08013522, and cost 38 core-hours. The median host was 18 
 
 The slice has one origin that only submits. Where does the time go with all twenty, now that selection, the state store and the leader's loop have changed? And does the city survive `metro-faults`, which has never run at full size?
 The hosts are the third run's 144, so that only the code and the JVM differ. A further host runs the dashboard in a browser during `metro-faults`.
+
+Both ran on 120 hosts instead, since idle tasks had become cheaper, with a merge of the changes that 09814f64 has. They cost 273 core-hours, and [the tables](where-the-time-goes.md#metro-on-hosts-that-their-hypervisor-starves) have the figures.
+**The hypervisor took a median of 13%, and then 22%, of the hosts' time**, so both say more about slow machines than about the changes. A host's loss in one run hardly predicted that in the next (a correlation of 0.26).
+
+| Finding | Evidence |
+|---|---|
+| Overload no longer collapses the city | Three tasks lost their lease in `metro`, on hosts far slower than those on which 7,765 and 14,020 had |
+| The origins' loops have room | 33% busy, against 66% in the third run. They waited for a core for 25% of the time |
+| **A slow leader hands over late, or never** | One on a host that lost 50% had a median wait of 389 ms from the first second, and kept its term. A successor on such a host handed over after 6 s, and the client refused 2,824 calls |
+| **A slow machine sends its states at the smallest window** | 167 sources stopped after 9 to 43 s. One needed 30 s for 2.2 MB. A stolen processor also delays the kernel's timestamps |
+| **With eager C2, a restarted voter is slow to serve** | It listened after 7 to 29 s, against 3 to 4 for a worker with C1. The six dead sites started their tasks 20 to 33 s after their restart |
+| A successor is slow although its loop is not busy | After one origin lost its leader's rack, the median wait stayed over 450 ms with the loop at most 36% busy, and 688 requests were refused as `overloaded`. Its compilers took 0.8 cores at first |
+| The laboratory stacked leaders | Up to six shared a host, and 46 hosts had none. Two of the three slowest origins shared one. Now 110 of 120 have their own |
+
+With C2 the city needed 260 s until it was ready, against 112 with C1. Assembling and checking a record takes 65 to 85 s, which needs no hosts.
+The report of `metro-faults`, with its 7,113 violations, opened in Chromium in 1.4 s. The hosts had no browser, so the dashboard did not run.
+
+## Question for several hosts: the nearly final code
+
+Do a host for each leader, and the fixes that those runs led to, bring `metro` and `metro-faults` nearer to their targets? The size is the same.
+`metro-faults` runs with C1, to tell the cost of its restarts from that of C2, and with the dashboard open in a browser. `metro` runs with a tuned node's C2.

@@ -321,6 +321,39 @@ It placed 97.1%, and answered every request in time. No leader changed during th
 - **The last to be ready were large states.** Of 46 gaps over 2 s, 26 began on two hosts that lost 45 to 60% to their hypervisor, as did 16 of the 18 violations.
 - All 879 refusals were `no_capacity`, for tasks with a latency limit of 20 ms.
 
+## `metro` on hosts that their hypervisor starves
+
+One run each, on 120 hosts of 8 cores, with the changes of 09814f64. The method is the same. [The runs' journal](full-size-runs.md#question-for-several-hosts-metro-with-cheaper-leaders-and-metro-faults) has the findings.
+
+| | `metro`, G1 and C1 | Limit | `metro-faults`, C2 | Limit |
+|---|---|---|---|---|
+| Stolen in the burst: the median host; hosts at 10% or more | 13%; 71 | | 22%; 89 | |
+| Placed | 92.2% | | 73.6% | |
+| `unknown`; never sent | 113; 0 | | 448; 3,401 | |
+| Wait p50; p99, ms | 227; 1,760 | 78 | 294; 1,981 | 78 |
+| Service gap p50; p99 | 85; 1,235 | 23 | 105; 800 | 27 |
+| All sources released | 47,181 | 9,964 | 50,742 | 9,987 |
+| Ready again after a fault: p50; p99 | | | 4,174; 9,966 | |
+| Violations other than `unknown` | 16 late starts, 1 task in a gap at the end | | 5,172 tasks not running, 1,295 of their reservations, 151 overdue holds, 47 late starts | |
+
+| Phase of `metro`, ms | Since its request: p50 | p99 | Since the first request: half finished | 90% | Last |
+|---|---|---|---|---|---|
+| Winner's hold | 48 | 598 | 9,526 | 9,949 | 10,244 |
+| Winner's commit | 149 | 992 | 9,610 | 10,202 | 10,936 |
+| Answered | 227 | 1,760 | 10,023 | 10,468 | 10,989 |
+| Source stopped | 347 | 8,915 | 10,367 | 15,280 | 46,974 |
+| Ready | 265 | 7,551 | 10,093 | 16,967 | 47,095 |
+
+| `metro` until 10,468 ms, % of the time | Event loop: computing | Sending | Waiting for a core | GC pause | Idle | Disk busy | Mean sync, ms |
+|---|---|---|---|---|---|---|---|
+| Top origin's leader | 39 | 8.5 | 13 | 1.1 | 38 | 82 | 4.2 |
+| 20 origins' leaders | 26 | 7.3 | 25 | 0.4 | 41 | 20 | 1.5 |
+| 98 winners' leaders | 9.3 | 3.3 | 11 | 0.1 | 76 | 11 | 2.1 |
+| 600 followers | 4.1 | 0.9 | 6.0 | 0.1 | 89 | 8.9 | 1.9 |
+| 2,173 other machines | 0.6 | 0.7 | 2.0 | 0.4 | 96 | 1.5 | 2.2 |
+
+**The last were on slow machines.** Three origins had all of the 300 slowest answers, and their leaders waited for a core for 55 to 69% of that time. The last to be ready were large states from such hosts.
+
 ## How `bench` measures
 
 | Option | Outcome |
