@@ -60,6 +60,8 @@ final class ChatExchange implements TaskDirectory.Watcher {
     private long minFencingToken;
 
     private boolean submissionDue;
+    private boolean awaitsPermit;
+    private boolean hasPermit;
     private boolean submitting;
     /** This exchange has submitted the task, and has not yet seen it ready. */
     private boolean ownsUnreadyTask;
@@ -148,11 +150,35 @@ final class ChatExchange implements TaskDirectory.Watcher {
         } else if (nowNanos - retryNanos < 0) {
             scheduleStep(retryNanos - nowNanos);
         } else if (route == null || submissionDue) {
-            submitTask();
+            submitTaskInTurn();
         } else if (route.readyEndpoint() != null && route.fencingToken() >= minFencingToken) {
             startAttempt(route.fencingToken(), route.readyEndpoint());
         } else {
             scheduleStep(MILLISECONDS.toNanos(MAX_RETRY_DELAY_MS));
+        }
+    }
+
+    /** Meanwhile, the exchange still follows the task's route and its own timeout. */
+    private void submitTaskInTurn() {
+        if (hasPermit) {
+            hasPermit = false;
+            submitTask();
+            return;
+        }
+        scheduleStep(MILLISECONDS.toNanos(MAX_RETRY_DELAY_MS));
+        if (!awaitsPermit) {
+            awaitsPermit = true;
+            service.submissions.requestPermit(this, () -> loop.execute(this::usePermit));
+        }
+    }
+
+    private void usePermit() {
+        awaitsPermit = false;
+        hasPermit = true;
+        advanceExchange();
+        if (hasPermit) {
+            hasPermit = false;
+            service.submissions.releasePermit();
         }
     }
 
@@ -167,6 +193,7 @@ final class ChatExchange implements TaskDirectory.Watcher {
 
     private void handleAnswer(@Nullable PlacementAnswer answer, @Nullable Throwable failure) {
         submitting = false;
+        service.submissions.releasePermit();
         if (finished) {
             handleDisconnection();
             return;
@@ -363,6 +390,7 @@ final class ChatExchange implements TaskDirectory.Watcher {
             finished = true;
             cancelTimer(retryTimer);
             cancelTimer(keepAliveTimer);
+            service.submissions.cancelRequest(this);
             service.directory.removeWatcher(task.getId(), this);
             service.tasks.releaseTask(task, attempt == null ? null : request.conversation());
             endAttempt(/* stopped= */ false);

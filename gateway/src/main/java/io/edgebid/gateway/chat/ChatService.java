@@ -40,6 +40,7 @@ public final class ChatService {
     final TaskDirectory directory;
     final ConversationTasks tasks;
     final GatewayMetrics metrics;
+    final SubmissionLimit submissions = new SubmissionLimit();
 
     private final SecretKeySpec secret;
     private final @Nullable Map<String, ChatModel> modelsByName;
