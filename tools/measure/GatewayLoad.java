@@ -39,6 +39,7 @@ import org.HdrHistogram.Recorder;
 static final int TOKEN_INTERVAL_MS = Integer.getInteger("tokenIntervalMs", 33);
 static final int ADAPTER_COUNT = 20;
 static final int WARM_UP_S = 10;
+static final int START_TIMEOUT_S = 90;
 static final int PHASE_S = 10;
 static final int CUTOVER_MS = 50;
 static final int MOVED_PERCENT = 30;
@@ -59,6 +60,7 @@ final AtomicInteger streamingCount = new AtomicInteger();
 final AtomicInteger failureCount = new AtomicInteger();
 final AtomicInteger continuedCount = new AtomicInteger();
 final Map<Integer, AtomicLong> lastNanosByClient = new ConcurrentHashMap<>();
+final Map<String, Integer> answerCounts = new ConcurrentSkipListMap<>();
 final Recorder delaysUs = new Recorder(3);
 final Recorder pausesMs = new Recorder(3);
 
@@ -89,6 +91,7 @@ void main(String[] arguments) throws Exception {
             startClient(target, index);
             Thread.sleep(Duration.ofNanos(mode.equals("city") ? 2_000_000 : 400_000));
         }
+        waitUntil(() -> streamingCount.get() == streamCount, START_TIMEOUT_S);
         Thread.sleep(Duration.ofSeconds(WARM_UP_S));
         measurePhase(mode + " steady", proxy, PHASE_S);
         int movedCount = streamCount * MOVED_PERCENT / 100;
@@ -96,6 +99,11 @@ void main(String[] arguments) throws Exception {
         if (moves) {
             scheduleMoves(movedCount, mode.equals("city") ? directory.resolve("city") : null);
             measurePhase(mode + " moves", proxy, PHASE_S + 2);
+        }
+        if (mode.equals("city")) {
+            // A task is prepared before its cutover, and a lease that the sheds kept from being renewed ends later.
+            measurePhase(mode + " afterwards", proxy, PHASE_S);
+            System.out.println("answers to the sheds: " + answerCounts);
         }
         long stalledCount = lastNanosByClient.values().stream().filter(nanos -> System.nanoTime() - nanos.get() > 1e9).count();
         passed = failureCount.get() == 0 && streamingCount.get() == streamCount && stalledCount == 0
@@ -106,6 +114,13 @@ void main(String[] arguments) throws Exception {
         proxy.destroyForcibly();
     }
     System.exit(passed ? 0 : 1);
+}
+
+void waitUntil(BooleanSupplier condition, int timeoutS) throws InterruptedException {
+    long startNanos = System.nanoTime();
+    while (!condition.getAsBoolean() && System.nanoTime() - startNanos < timeoutS * 1e9) {
+        Thread.sleep(100);
+    }
 }
 
 void waitForListener(int port, Process proxy) throws Exception {
@@ -127,7 +142,14 @@ void scheduleMoves(int movedCount, Path cityDirectory) throws IOException {
     if (cityDirectory != null) {
         ClientConfig city = ClientConfig.read(cityDirectory);
         SiteClient origin = new SiteClient(ClientTransport.createWithoutWarmUp(1), SiteOptions.readSite(city, city.getSite("a")));
-        step = _ -> origin.shedTasks(Math.ceilDiv(movedCount, SHED_COUNT));
+        step = _ -> origin.shedTasks(Math.ceilDiv(movedCount, SHED_COUNT)).whenComplete((shed, failure) -> {
+            if (shed == null) {
+                answerCounts.merge("failed shed", 1, Integer::sum);
+            } else {
+                shed.results().forEach(answer -> answerCounts.merge(
+                        Objects.requireNonNullElse(answer.reason(), answer.outcome().toString()), 1, Integer::sum));
+            }
+        });
     }
     for (int index = 0; index < stepCount; index++) {
         int stepIndex = index;
