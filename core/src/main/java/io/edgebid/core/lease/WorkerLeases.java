@@ -114,7 +114,8 @@ public final class WorkerLeases {
     public @Nullable LeaseExtension extendLeases(int node, LeaseExtension request, long nowNanos) {
         WorkerSession session = sessionsByNode.get(node);
         WorkerRecord record = context.getLedger().findWorker(node);
-        if (session == null || record == null || record.getIncarnation() != request.getIncarnation()) {
+        // A reconciliation counts on each worker to report or lose its lease.
+        if (session == null || record == null || record.getIncarnation() != request.getIncarnation() || context.isReconciling()) {
             return null;
         }
         session.grantNanos = Math.max(session.grantNanos, nowNanos);

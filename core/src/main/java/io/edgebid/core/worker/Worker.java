@@ -112,7 +112,8 @@ public final class Worker {
 
     /** Returns null unless tasks depend on a lease that has missed a renewal, and has not ended. */
     public @Nullable LeaseExtension createExtensionRequest(long nowNanos) {
-        if (executions.isIdle() || nowNanos >= getLeaseExpiryNanos()) {
+        // A worker that no command reaches cannot be told to stop a task, so its lease must end in time.
+        if (executions.isIdle() || nowNanos >= getLeaseExpiryNanos() || nowNanos - commandNanos > Timing.LINK_TIMEOUT) {
             return null;
         }
         List<SiteLeaseDuration> siteLeases = leases.listOverdueSiteLeases(nowNanos).stream()
@@ -210,7 +211,7 @@ public final class Worker {
         // Before any renewal: the leader may already have restarted these tasks elsewhere.
         executions.stopExpired(nowNanos);
         markLateResults(nowNanos);
-        if (nowNanos - commandNanos > Timing.WORKER_LEASE) {
+        if (nowNanos - commandNanos > Timing.WORKER_LEASE && nowNanos >= getLeaseExpiryNanos()) {
             // An overtaken command can no longer start anything, and one wrong number must not hide every later one.
             term = 0;
             sequenceNumber = 0;

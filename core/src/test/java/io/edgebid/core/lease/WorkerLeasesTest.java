@@ -3,6 +3,7 @@ package io.edgebid.core.lease;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.edgebid.core.proto.LeaseExtension;
 import io.edgebid.core.leader.LeaderContext;
 import io.edgebid.core.leader.Output;
 import io.edgebid.core.ledger.Ledger;
@@ -44,6 +45,16 @@ class WorkerLeasesTest implements Quorum {
                 .anyMatch(sent -> sent.frame().getWorkerCommand().getWorkerLeaseNanos() == Timing.WORKER_LEASE);
         assertThat(output.getEntries()).isEmpty();
         assertThat(output.isLeadershipRequired()).isTrue();
+    }
+
+    @Test
+    void extendsOnlyTheRecordedIncarnationsLeaseAndNoneDuringAReconciliation() {
+        LeaseExtension request = LeaseExtension.newBuilder().setIncarnation(1).build();
+
+        assertThat(workers.extendLeases(0, request, RENEWAL_NANOS)).isNotNull();
+        assertThat(workers.extendLeases(0, request.toBuilder().setIncarnation(2).build(), RENEWAL_NANOS)).isNull();
+        context.setReconciling(true);
+        assertThat(workers.extendLeases(0, request, RENEWAL_NANOS)).isNull();
     }
 
     @Test

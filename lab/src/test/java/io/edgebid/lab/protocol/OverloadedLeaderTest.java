@@ -54,6 +54,18 @@ class OverloadedLeaderTest extends AbstractProtocolTest {
         assertThat(replies).map(ClientReply::getAnswer).anyMatch(Answer::getStarted);
     }
 
+    /** Reading the requests, admitting them and negotiating each take longer than the leader timeout. */
+    @Test
+    void slowLeaderKeepsItsTermThroughOneBurst() {
+        city.getLeader(ORIGIN).setStepNanos(10 * STEP_NANOS);
+
+        startSubmissions(ORIGIN, "burst", 1000).forEach(city::awaitReply);
+        city.advanceMillis(5000);
+
+        assertThat(countNewTerms()).isZero();
+        assertTasksNeverStopped();
+    }
+
     @Test
     void successorSurvivesTheRetriesOfAllOpenRequests() {
         city.listNodes(ORIGIN).forEach(node -> node.setStepNanos(STEP_NANOS));
@@ -90,6 +102,41 @@ class OverloadedLeaderTest extends AbstractProtocolTest {
         commands.stopCapture();
 
         assertTasksNeverStopped();
+    }
+
+    @Test
+    void extensionsEndIfNoCommandArrives() {
+        FrameCapture commands = city.interceptFrames(
+                CityFixture.isFrom(ORIGIN).and(sent -> sent.frame().hasWorkerCommand()));
+
+        city.advanceMillis(13_500);
+
+        assertThat(city.listRunningSites(GUEST)).doesNotContain(ORIGIN);
+        commands.stopCapture();
+        city.advanceMillis(5000);
+    }
+
+    @Test
+    void delayedStartIsIgnoredUnderAnExtendedLease() {
+        FrameCapture starts = city.recordFrames(CityFixture.isFrom(ORIGIN)
+                .and(sent -> sent.frame().getWorkerCommand().getStartsCount() > 0));
+        city.cancelTask(HOST, GUEST);
+        city.advanceMillis(1000);
+        assertPlaced(submitToHost(ORIGIN, createTask("cancelled"), ORIGIN), ORIGIN);
+        starts.stopCapture();
+        city.cancelTask(ORIGIN, "cancelled");
+        city.advanceMillis(1000);
+        FrameCapture renewals = city.interceptFrames(CityFixture.isFrom(ORIGIN)
+                .and(sent -> sent.frame().hasWorkerCommand()
+                        && sent.frame().getWorkerCommand().getStartsCount() == 0));
+        city.advanceMillis(4000);
+
+        starts.deliverFrames();
+        city.advanceMillis(500);
+        renewals.stopCapture();
+
+        assertThat(starts.listFrames()).isNotEmpty();
+        assertThat(city.listExecutions("cancelled")).hasSize(1);
     }
 
     @Test
