@@ -38,6 +38,8 @@ public final class RequestForwarder {
 
         final Consumer<ClientReply> onReply;
         long forwardNanos;
+        /** When the current leader was first sent this call. */
+        long firstForwardNanos;
 
         Call(
                 long id,
@@ -64,6 +66,8 @@ public final class RequestForwarder {
     private final int[] openCountsByClass = new int[RequestClasses.ALL.size()];
     private long lastCallId;
     private long leaderContactNanos = Timing.NEVER;
+    /** A call that was sent until then has been read or lost, and so is not just waiting in a leader's input. */
+    private long settledNanos = Timing.NEVER;
 
     /** Call ids start at the random {@code incarnation}, so a reply meant for an earlier process matches nothing. */
     public RequestForwarder(long incarnation, ObjLongConsumer<ForwardedRequest> leaderSender) {
@@ -100,6 +104,7 @@ public final class RequestForwarder {
                 : Math.clamp(request.getAgeNanos(), 0, Timing.REQUEST_TIMEOUT - TICK_INTERVAL);
         Call call = new Call(lastCallId, keyed, nowNanos - ageNanos, nowNanos - declaredAgeNanos, onReply);
         callsById.put(call.id, call);
+        call.firstForwardNanos = nowNanos;
         forward(call, nowNanos);
     }
 
@@ -109,6 +114,7 @@ public final class RequestForwarder {
             return;
         }
         removeCall(call);
+        settledNanos = Math.max(settledNanos, call.firstForwardNanos);
         ClientReply reply = forwarded.getReply();
         if (reply.hasShedPlan()) {
             offloadAll(call, reply.getShedPlan().getTaskIdsList(), nowNanos);
@@ -118,7 +124,15 @@ public final class RequestForwarder {
     }
 
     public void handleLeaderChange(long nowNanos) {
-        callsById.values().forEach(call -> forward(call, nowNanos));
+        for (Call call : callsById.values()) {
+            call.firstForwardNanos = nowNanos;
+            forward(call, nowNanos);
+        }
+    }
+
+    /** The connection to the leader has closed, which may have lost any call. */
+    public void handleDisconnection(long nowNanos) {
+        settledNanos = nowNanos;
     }
 
     /** A leader with a quorum sends each node a frame at least once per worker heartbeat. */
@@ -135,14 +149,16 @@ public final class RequestForwarder {
     public void tick(long nowNanos) {
         long maxAgeNanos =
                 nowNanos - leaderContactNanos >= Timing.START_DEADLINE ? Timing.START_DEADLINE : Timing.ANSWER_DEADLINE;
-        // A leader that is slow has every call already, and a copy of each would take the time that it has left.
+        // A leader that is slow has every call already, and a copy of each would take the time that it has left. So
+        // only one call is repeated without a sign that the leader has read past it.
         int repeatCount = 0;
         for (Call call : List.copyOf(callsById.values())) {
             if (nowNanos - call.firstSentNanos >= maxAgeNanos) {
                 removeCall(call);
                 call.onReply.accept(NO_LEADER);
             } else if (nowNanos - call.forwardNanos >= Timing.LEADER_CHANGE_TIMEOUT
-                    && repeatCount++ < WorkLimits.MAX_REQUESTS_PER_BATCH) {
+                    && repeatCount < (call.forwardNanos <= settledNanos ? WorkLimits.MAX_REQUESTS_PER_BATCH : 1)) {
+                repeatCount++;
                 forward(call, nowNanos);
             }
         }

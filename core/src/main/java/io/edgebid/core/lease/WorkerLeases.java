@@ -115,7 +115,10 @@ public final class WorkerLeases {
         WorkerSession session = sessionsByNode.get(node);
         WorkerRecord record = context.getLedger().findWorker(node);
         // A reconciliation counts on each worker to report or lose its lease.
-        if (session == null || record == null || record.getIncarnation() != request.getIncarnation() || context.isReconciling()) {
+        if (session == null
+                || record == null
+                || record.getIncarnation() != request.getIncarnation()
+                || context.isReconciling()) {
             return null;
         }
         session.grantNanos = Math.max(session.grantNanos, nowNanos);

@@ -3,6 +3,8 @@ package io.edgebid.core.policy;
 import static java.util.Objects.requireNonNull;
 
 import io.edgebid.core.leader.LeaderContext;
+import io.edgebid.core.leader.SlicedJob;
+import io.edgebid.core.leader.TimeSlice;
 import io.edgebid.core.lease.WorkerLeases;
 import io.edgebid.core.ledger.TaskTable;
 import io.edgebid.core.model.Checkpoints;
@@ -23,11 +25,13 @@ import io.edgebid.core.proto.MoveCause;
 import io.edgebid.core.proto.RefusalReason;
 import io.edgebid.core.proto.SiteMessage;
 import io.edgebid.core.proto.TaskRecord;
+import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Queue;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -54,10 +58,13 @@ public final class MoveScheduler {
     private Map<String, Long> degradedNanosByTaskId = Map.of();
 
     /** Since when each task has been waiting for {@link #MAX_MOVE_COUNT} to give it a turn. */
-    private Map<String, Long> queuedNanosByTaskId = Map.of();
+    private final Map<String, Long> queuedNanosByTaskId = new HashMap<>();
 
     /** The tasks that were refused at their last try. Their retries may never end, so no other move yields to them. */
     private final Set<String> refusedTaskIds = new HashSet<>();
+
+    /** The ids of the tasks that have yet to get their turn in this round. */
+    private final Queue<String> turns = new ArrayDeque<>();
 
     private final Set<String> retryingTaskIds = new HashSet<>();
 
@@ -124,8 +131,15 @@ public final class MoveScheduler {
 
     /** Gives each task that may need a move its turn, and runs {@code afterEach} after each. */
     public void tick(Runnable afterEach) {
+        if (turns.isEmpty()) {
+            planTurns();
+            new SlicedJob(context, slice -> giveTurns(slice, afterEach)).run();
+        }
+    }
+
+    private void planTurns() {
         Map<String, TaskRecord> waiting = listWaitingTasks();
-        Map<String, Long> queuedNanos = new HashMap<>();
+        queuedNanosByTaskId.keySet().removeIf(taskId -> !waiting.containsKey(taskId) || origin.isSearching(taskId));
         refusedTaskIds.retainAll(waiting.keySet());
         retryingTaskIds.removeIf(taskId -> !origin.isSearching(taskId));
         // The longest queued first, so that none starves; then those that run nowhere; then by urgency.
@@ -135,17 +149,29 @@ public final class MoveScheduler {
                         .thenComparing(TaskRecord::hasPlacement)
                         .thenComparing(Placements::getRecoverySpec, Demand.URGENCY_ORDER))
                 .map(task -> task.getSpec().getId())
-                .filter(taskId -> !origin.isSearching(taskId))
-                .forEachOrdered(taskId -> {
-                    if (origin.getSiteFinder().getForegroundSearchCount() >= MAX_MOVE_COUNT) {
-                        queuedNanos.put(taskId, queuedNanosByTaskId.getOrDefault(taskId, context.getNowNanos()));
-                    } else {
-                        giveTurn(requireNonNull(tasks.findById(taskId)));
-                        afterEach.run();
-                    }
-                });
-        queuedNanosByTaskId = queuedNanos;
+                .forEachOrdered(turns::add);
+    }
+
+    private boolean giveTurns(TimeSlice slice, Runnable afterEach) {
+        while (!turns.isEmpty()) {
+            String taskId = turns.remove();
+            TaskRecord task = tasks.findById(taskId);
+            if (task == null || origin.isSearching(taskId)) {
+                continue;
+            }
+            if (origin.getSiteFinder().getForegroundSearchCount() >= MAX_MOVE_COUNT) {
+                queuedNanosByTaskId.putIfAbsent(taskId, context.getNowNanos());
+                continue;
+            }
+            queuedNanosByTaskId.remove(taskId);
+            giveTurn(task);
+            afterEach.run();
+            if (!turns.isEmpty() && slice.isOver()) {
+                return false;
+            }
+        }
         claims.tick();
+        return true;
     }
 
     private void giveTurn(TaskRecord task) {

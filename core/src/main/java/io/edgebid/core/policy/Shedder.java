@@ -34,6 +34,10 @@ public final class Shedder {
     private final Evictions evictions;
     private final ExecutionSupervisor supervisor;
     private final ReservationTable reservations;
+    private final ScanBudget shedBudget = new ScanBudget();
+    /** What earlier sheds have left of the latest ranking. */
+    private final Queue<Long> rankedHoldIds = new ArrayDeque<>();
+
     private final Set<String> chosenTaskIds = new HashSet<>();
     private final ScanBudget scanBudget = new ScanBudget();
     /** The hold ids that the latest plan has chosen, and for which the window had no room. */
@@ -60,16 +64,42 @@ public final class Shedder {
      * a task's origin can answer for it in time.
      */
     public List<String> chooseTasksToShed(int taskCount) {
-        List<Reservation> candidates = Stream.concat(
-                        reservations.listHosted(context.getSiteId()).stream().filter(this::isOffloadable),
-                        reservations.listHosted(TableIds.getTableId(context.getSiteId())).stream()
-                                .filter(this::isOffloadableForTable))
+        // A large site cannot rank its tasks for each of many small sheds, so those share a ranking.
+        List<String> taskIds = shedBudget.tryRankReservations(context) ? List.of() : takeRankedTasks(taskCount);
+        return markChosen(taskIds.size() == taskCount ? taskIds : rankAndTakeTasks(taskCount));
+    }
+
+    private List<String> rankAndTakeTasks(int taskCount) {
+        List<Reservation> candidates = Stream.of(context.getSiteId(), TableIds.getTableId(context.getSiteId()))
+                .flatMap(owner -> reservations.listHosted(owner).stream())
+                .filter(this::isSheddable)
                 .toList();
         Load load = measureLoad();
-        List<String> taskIds = load.startChoice().rank(candidates, load.computeRemainingExcess()).stream()
-                .limit(taskCount)
-                .map(reservation -> reservation.getSpec().getId())
-                .toList();
+        rankedHoldIds.clear();
+        load.startChoice()
+                .rank(candidates, load.computeRemainingExcess())
+                .forEach(ranked -> rankedHoldIds.add(ranked.getHoldId()));
+        return takeRankedTasks(taskCount);
+    }
+
+    private List<String> takeRankedTasks(int taskCount) {
+        List<String> taskIds = new ArrayList<>();
+        while (taskIds.size() < taskCount && !rankedHoldIds.isEmpty()) {
+            Reservation reservation = reservations.findByHoldId(rankedHoldIds.remove());
+            if (reservation != null && isSheddable(reservation)) {
+                taskIds.add(reservation.getSpec().getId());
+            }
+        }
+        return taskIds;
+    }
+
+    private boolean isSheddable(Reservation reservation) {
+        return context.isLocal(reservation.getOrigin())
+                ? isOffloadable(reservation)
+                : isOffloadableForTable(reservation);
+    }
+
+    private List<String> markChosen(List<String> taskIds) {
         chosenTaskIds.addAll(taskIds);
         context.schedule(Timing.DECISION_DEADLINE, () -> taskIds.forEach(chosenTaskIds::remove));
         return taskIds;

@@ -32,18 +32,16 @@ class RequestInboxTest implements Quorum {
     private static final Site SITE = new Site("a", "", 100, List.of(new Machine(0, 4, 1000)));
     private static final long NOW_NANOS = Timing.fromMillis(50);
 
-    private final SiteController controller = new SiteController(
-            new LeaderContext(
-                    new NodeId("a", 0),
-                    new Directory(List.of(SITE, new Site("b", "", 100, List.of(new Machine(0, 4, 4000))))),
-                    Ledger.restore(SITE, Ledger.EMPTY, 0, _ -> {}),
-                    new SplittableRandom(1),
-                    0),
-            NegotiationPolicy.DEFAULT,
-            LeaderNotice.getDefaultInstance(),
-            0,
-            this,
-            () -> 0);
+    private final LeaderContext context = new LeaderContext(
+            new NodeId("a", 0),
+            new Directory(List.of(SITE, new Site("b", "", 100, List.of(new Machine(0, 4, 4000))))),
+            Ledger.restore(SITE, Ledger.EMPTY, 0, _ -> {}),
+            new SplittableRandom(1),
+            0);
+    private long clockNanos = NOW_NANOS;
+    private long tickNanos;
+    private final SiteController controller =
+            new SiteController(context, NegotiationPolicy.DEFAULT, LeaderNotice.getDefaultInstance(), 0, this, () -> 0);
 
     @Test
     void workerLeaseIsGrantedAheadOfEarlierRequests() {
@@ -57,6 +55,29 @@ class RequestInboxTest implements Quorum {
 
         assertThat(frames).anyMatch(frame -> frame.getWorkerCommand().getWorkerLeaseNanos() > 0);
         assertThat(frames).filteredOn(Frame::hasReply).hasSize(WorkLimits.MAX_REQUESTS_PER_BATCH);
+    }
+
+    @Test
+    void batchTakesOnlyTheRequestsThatFitInATimeSlice() {
+        controller.endBatch(NOW_NANOS);
+        context.setClock(() -> clockNanos += WorkLimits.TIME_SLICE / 4);
+        sendRequests(3_000);
+
+        assertThat(runBatch()).filteredOn(Frame::hasReply).hasSize(4);
+    }
+
+    @Test
+    void tickThatOutlastsItsIntervalDoesNotRunBeforeEachInput() {
+        context.setClock(() -> clockNanos);
+        tickNanos = 2 * Timing.TICK_INTERVAL;
+        controller.endBatch(clockNanos);
+        long firstTickEndNanos = clockNanos;
+
+        for (int count = 0; count < 100; count++) {
+            controller.handleWorkerReport(0, WorkerReport.getDefaultInstance(), clockNanos);
+        }
+
+        assertThat(clockNanos).isGreaterThan(NOW_NANOS).isEqualTo(firstTickEndNanos);
     }
 
     @Test
@@ -152,8 +173,10 @@ class RequestInboxTest implements Quorum {
                 .toList();
     }
 
+    /** Each tick calls this. */
     @Override
     public List<Integer> getVoters() {
+        clockNanos += tickNanos;
         return List.of(0);
     }
 

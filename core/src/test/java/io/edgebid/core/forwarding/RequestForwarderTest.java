@@ -50,13 +50,37 @@ class RequestForwarderTest {
     }
 
     @Test
-    void repeatsABatchOfOverdueRequestsAtEachTickAndAllOfThemToANewLeader() {
+    void repeatsOneRequestATickUntilTheLeaderAnswersALaterOne() {
+        for (int count = 0; count < 50; count++) {
+            sendRequest(ClientRequest.newBuilder().setOffloadTaskId("task"));
+        }
+        forwarder.handleRequest(
+                ClientRequest.newBuilder().setOffloadTaskId("later").build(), _ -> {}, 1);
+        ForwardedReply reply = ForwardedReply.newBuilder()
+                .setCallId(forwarded.getLast().getCallId())
+                .build();
+        forwarded.clear();
+
+        forwarder.tick(Timing.LEADER_CHANGE_TIMEOUT);
+        assertThat(forwarded).hasSize(1);
+
+        forwarder.handleReply(reply, Timing.LEADER_CHANGE_TIMEOUT);
+        forwarder.tick(Timing.LEADER_CHANGE_TIMEOUT + RequestForwarder.TICK_INTERVAL);
+        assertThat(forwarded).hasSize(50);
+
+        forwarder.tick(3 * Timing.LEADER_CHANGE_TIMEOUT);
+        assertThat(forwarded).hasSize(51);
+    }
+
+    @Test
+    void repeatsABatchOfRequestsAtEachTickAfterADisconnectionAndAllOfThemToANewLeader() {
         int requestCount = 2 * WorkLimits.MAX_REQUESTS_PER_BATCH;
         for (int count = 0; count < requestCount; count++) {
             sendRequest(ClientRequest.newBuilder().setOffloadTaskId("task"));
         }
         forwarded.clear();
 
+        forwarder.handleDisconnection(1);
         forwarder.tick(Timing.LEADER_CHANGE_TIMEOUT);
         assertThat(forwarded).hasSize(WorkLimits.MAX_REQUESTS_PER_BATCH);
         forwarder.tick(Timing.LEADER_CHANGE_TIMEOUT + RequestForwarder.TICK_INTERVAL);

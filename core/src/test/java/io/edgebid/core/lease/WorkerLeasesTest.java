@@ -3,7 +3,6 @@ package io.edgebid.core.lease;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.edgebid.core.proto.LeaseExtension;
 import io.edgebid.core.leader.LeaderContext;
 import io.edgebid.core.leader.Output;
 import io.edgebid.core.ledger.Ledger;
@@ -13,6 +12,7 @@ import io.edgebid.core.model.NodeId;
 import io.edgebid.core.model.Quorum;
 import io.edgebid.core.model.Site;
 import io.edgebid.core.model.Timing;
+import io.edgebid.core.proto.LeaseExtension;
 import io.edgebid.core.proto.WorkerReport;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -52,7 +52,8 @@ class WorkerLeasesTest implements Quorum {
         LeaseExtension request = LeaseExtension.newBuilder().setIncarnation(1).build();
 
         assertThat(workers.extendLeases(0, request, RENEWAL_NANOS)).isNotNull();
-        assertThat(workers.extendLeases(0, request.toBuilder().setIncarnation(2).build(), RENEWAL_NANOS)).isNull();
+        assertThat(workers.extendLeases(0, request.toBuilder().setIncarnation(2).build(), RENEWAL_NANOS))
+                .isNull();
         context.setReconciling(true);
         assertThat(workers.extendLeases(0, request, RENEWAL_NANOS)).isNull();
     }

@@ -75,6 +75,7 @@ final class RaftMember {
     private long previousQuorumEndNanos = Long.MAX_VALUE;
 
     private long nextTransferNanos;
+    private long receivedTransferNanos = Timing.NEVER;
     private long previousCommitIndex;
 
     private RaftMember(LocalNode local, GroupId group, RaftNode.RaftNodeBuilder builder) {
@@ -164,6 +165,9 @@ final class RaftMember {
                 packet.getType() == RaftPacket.Type.PRE_VOTE_RESPONSE ? preVoteNanosByNode.remove(sender.node()) : null;
         if (sentNanos != null) {
             scheduler.setPreVoteRoundTrip(local.getLoop().nanoTime() - sentNanos);
+        }
+        if (packet.getType() == RaftPacket.Type.TRIGGER_ELECTION) {
+            receivedTransferNanos = local.getLoop().nanoTime();
         }
         if (failureDetector.contestPreVote(sender, packet)) {
             return;
@@ -279,7 +283,11 @@ final class RaftMember {
     /** See {@link ReplicatedLog#offerLeadership}. An earlier request may concern the previous leader. */
     void offerLeadership(int successorNode) {
         long nowNanos = local.getLoop().nanoTime();
+        // If the last transfer has not ended the saturation, that follows the leadership, and each voter would pass it
+        // on.
+        boolean futile = scheduler.isSaturated() && nowNanos - receivedTransferNanos < MIN_TRANSFER_INTERVAL_NANOS;
         if (leadershipTerm != 0
+                && !futile
                 && nowNanos >= nextTransferNanos
                 && nowNanos - leadershipNanos > Timing.WORKER_HEARTBEAT_INTERVAL) {
             listResponsiveVoters().stream()

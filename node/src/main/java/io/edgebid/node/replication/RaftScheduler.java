@@ -154,9 +154,7 @@ final class RaftScheduler implements RaftNodeExecutor, InstantSource {
 
     /** Returns how long this node may be silent between fast heartbeats without having failed. */
     long getFastTimeoutNanos() {
-        return getTimeoutFactor() > 1
-                ? LEADER_TIMEOUT_NANOS
-                : MIN_FAST_TIMEOUT_NANOS + (long) (STALL_FACTOR * stallNanos);
+        return isSaturated() ? LEADER_TIMEOUT_NANOS : MIN_FAST_TIMEOUT_NANOS + (long) (STALL_FACTOR * stallNanos);
     }
 
     /** Returns how much longer this node's own delays make its timeouts, for its followers to do the same. */
@@ -174,6 +172,11 @@ final class RaftScheduler implements RaftNodeExecutor, InstantSource {
 
     private double getLeaderFactor() {
         return leaderFactor > 1 && loop.nanoTime() - leaderFactorNanos < Timing.MAX_BURST_DURATION ? leaderFactor : 1;
+    }
+
+    /** Returns whether this node, or a leader in the last seconds, is short of processor time. */
+    boolean isSaturated() {
+        return getTimeoutFactor() > 1;
     }
 
     private double getTimeoutFactor() {

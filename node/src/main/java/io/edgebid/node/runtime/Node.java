@@ -245,6 +245,7 @@ public final class Node implements NodeService, PausableNode, FrameReceiver {
         if (peer.site().equals(settings.id().site())) {
             log.handleDisconnection(peer.index());
         }
+        recordLostFrames(peer);
     }
 
     /** A closed connection alone says nothing about a worker: a certificate rotation closes those of healthy nodes. */
@@ -252,6 +253,13 @@ public final class Node implements NodeService, PausableNode, FrameReceiver {
     public void handleDialFailure(NodeId peer) {
         if (peer.site().equals(settings.id().site())) {
             submitInput(Lane.WORKER, controller -> controller.handleDisconnection(peer.index(), loop.nanoTime()));
+        }
+        recordLostFrames(peer);
+    }
+
+    private void recordLostFrames(NodeId peer) {
+        if (peer.equals(leaders.getLeader())) {
+            forwarder.handleDisconnection(loop.nanoTime());
         }
     }
 
