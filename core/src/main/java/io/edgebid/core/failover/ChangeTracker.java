@@ -32,7 +32,7 @@ import org.jspecify.annotations.Nullable;
 final class ChangeTracker {
     /** A task's epoch advances this often before a confirm has to wait for a new header. */
     private static final long EPOCH_RESERVE = 1000;
-    /** A row whose checkpoint alone has changed is sent this often. With the host's renewal, that is well within 10 s. */
+    /** A task's checkpoint is sent this often while its row changes. With the host's renewal, that is well within 10 s. */
     private static final long CHECKPOINT_INTERVAL = Timing.fromMillis(2000);
 
     private final LeaderContext table;
@@ -150,14 +150,16 @@ final class ChangeTracker {
         sequenceNumbersByTaskId.values().removeIf(number -> number <= replicator.getStoredSequenceNumber());
         List<TableRow> rows = new ArrayList<>();
         while (isOldestDue(checkpointNanosByTaskId, CHECKPOINT_INTERVAL)) {
-            dueTaskIds.add(checkpointNanosByTaskId.pollFirstEntry().getKey());
+            String taskId = checkpointNanosByTaskId.pollFirstEntry().getKey();
+            rows.add(TableRows.encodeCheckpoint(taskId, table.getLedger().getTasks().findById(taskId)));
+            dueTaskIds.add(taskId);
         }
         for (String taskId : List.copyOf(dueTaskIds)) {
             TaskRecord task = table.getLedger().getTasks().findById(taskId);
             OpenMove open = task == null ? null : OpenMove.findInRow(task);
             // That row goes with its answer. A successor would take an earlier one for a move that has not started.
             if (open == null || !open.isStarting()) {
-                rows.add(encodeTask(taskId, task));
+                rows.addAll(encodeTask(taskId, task));
             }
         }
         while (isOldestDue(outcomeNanosByKey, Timing.RETENTION)) {
@@ -194,29 +196,38 @@ final class ChangeTracker {
     private void handleTask(String taskId, List<StoredOutcome> outcomes) {
         TaskRecord task = table.getLedger().getTasks().findById(taskId);
         TaskRecord sent = sentTasksById.get(taskId);
+        checkpointNanosByTaskId.putIfAbsent(taskId, table.getNowNanos());
         if (outcomes.isEmpty()
                 && task != null
                 && sent != null
                 && extractBindingFields(task).equals(extractBindingFields(sent))) {
-            if (removeProgress(task).equals(removeProgress(sent))) {
-                checkpointNanosByTaskId.putIfAbsent(taskId, table.getNowNanos());
-            } else {
+            if (!removeProgress(task).equals(removeProgress(sent))) {
                 dueTaskIds.add(taskId);
             }
             return;
         }
         // In one write, so that a successor has an answer exactly if it has the row that goes with it.
-        List<TableRow> rows = new ArrayList<>(List.of(encodeTask(taskId, task)));
+        List<TableRow> rows = new ArrayList<>(encodeTask(taskId, task));
         outcomes.forEach(outcome -> rows.add(TableRows.encodeOutcome(outcome.getIdempotencyKey(), outcome)));
         bindingSequenceNumber = replicator.appendRows(rows);
         sequenceNumbersByTaskId.put(taskId, bindingSequenceNumber);
     }
 
-    private TableRow encodeTask(String taskId, @Nullable TaskRecord task) {
-        checkpointNanosByTaskId.remove(taskId);
+    private List<TableRow> encodeTask(String taskId, @Nullable TaskRecord task) {
         dueTaskIds.remove(taskId);
+        TaskRecord sent = sentTasksById.get(taskId);
         sentTasksById.compute(taskId, (_, _) -> table.getLedger().getTasks().findLive(taskId));
-        return TableRows.encodeTask(taskId, task);
+        // A host has the state of a confirmed task, so its checkpoint keeps to the interval.
+        if (task != null
+                && sent != null
+                && task.getFirstEpoch() == sent.getFirstEpoch()
+                && task.getPlacement().getConfirmed()
+                && !task.getVersionCompleted()
+                && !TaskTable.hasEnded(task)) {
+            return List.of(TableRows.encodeTask(taskId, task));
+        }
+        checkpointNanosByTaskId.remove(taskId);
+        return List.of(TableRows.encodeCheckpoint(taskId, task), TableRows.encodeTask(taskId, task));
     }
 
     /** Records that every site lease so far is over, except those that are still being renewed. */

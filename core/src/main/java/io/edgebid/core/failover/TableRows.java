@@ -1,5 +1,8 @@
 package io.edgebid.core.failover;
 
+import io.edgebid.core.proto.Checkpoint;
+import java.util.HashMap;
+import java.util.Map;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.MessageLite;
@@ -17,6 +20,7 @@ record TableRows(TableHeader header, TableRoundTrips roundTrips, List<TaskRecord
     private static final String HEADER_KEY = "h";
     private static final String ROUND_TRIPS_KEY = "r";
     private static final String TASK_PREFIX = "t";
+    private static final String CHECKPOINT_PREFIX = "c";
     private static final String OUTCOME_PREFIX = "o";
 
     /** Ignores a row of an unknown type, which the replicator keeps. */
@@ -24,6 +28,7 @@ record TableRows(TableHeader header, TableRoundTrips roundTrips, List<TaskRecord
         TableHeader header = TableHeader.getDefaultInstance();
         TableRoundTrips roundTrips = TableRoundTrips.getDefaultInstance();
         List<TaskRecord> tasks = new ArrayList<>();
+        Map<String, Checkpoint> checkpointsByTaskId = new HashMap<>();
         List<StoredOutcome> outcomes = new ArrayList<>();
         for (TableRow row : rows) {
             try {
@@ -31,6 +36,8 @@ record TableRows(TableHeader header, TableRoundTrips roundTrips, List<TaskRecord
                     case HEADER_KEY -> header = TableHeader.parseFrom(row.getRowValue());
                     case ROUND_TRIPS_KEY -> roundTrips = TableRoundTrips.parseFrom(row.getRowValue());
                     case TASK_PREFIX -> tasks.add(TaskRecord.parseFrom(row.getRowValue()));
+                    case CHECKPOINT_PREFIX ->
+ checkpointsByTaskId.put(row.getRowKey().substring(1), Checkpoint.parseFrom(row.getRowValue()));
                     case OUTCOME_PREFIX -> outcomes.add(StoredOutcome.parseFrom(row.getRowValue()));
                     default -> {}
                 }
@@ -38,6 +45,10 @@ record TableRows(TableHeader header, TableRoundTrips roundTrips, List<TaskRecord
                 throw new IllegalStateException("cannot parse row " + row.getRowKey() + " of a failover table", e);
             }
         }
+        tasks.replaceAll(task -> {
+            Checkpoint checkpoint = checkpointsByTaskId.get(task.getSpec().getId());
+            return checkpoint == null ? task : task.toBuilder().setCheckpoint(checkpoint).build();
+        });
         return new TableRows(header, roundTrips, tasks, outcomes);
     }
 
@@ -49,9 +60,14 @@ record TableRows(TableHeader header, TableRoundTrips roundTrips, List<TaskRecord
         return encodeRow(ROUND_TRIPS_KEY, roundTrips);
     }
 
-    /** A null {@code task} removes the row. */
+    /** Leaves out the checkpoint, which is most of its size and changes at other times. A null {@code task} removes the row. */
     static TableRow encodeTask(String taskId, @Nullable TaskRecord task) {
-        return encodeRow(TASK_PREFIX + taskId, task);
+        return encodeRow(TASK_PREFIX + taskId, task == null ? null : task.toBuilder().clearCheckpoint().build());
+    }
+
+    /** A null {@code task}, or one without a checkpoint, removes the row. */
+    static TableRow encodeCheckpoint(String taskId, @Nullable TaskRecord task) {
+        return encodeRow(CHECKPOINT_PREFIX + taskId, task == null ? null : task.getCheckpoint());
     }
 
     /** A null {@code outcome} removes the row. */
