@@ -48,6 +48,16 @@ final class Campaign {
                         && lease.listLinks().stream().filter(this::hasRefused).count() > 1);
     }
 
+    /** Returns whether two witnesses have promised, and the quorum needs the third, which has promised to another candidate. */
+    boolean isBlockedByOneWitness() {
+        return source == null
+                && lease.listLinks().stream()
+                                .filter(link -> link.reply.getGranted())
+                                .count()
+                        > 1
+                && lease.listLinks().stream().anyMatch(this::hasRefused);
+    }
+
     List<TableRow> getRows() {
         return rows;
     }

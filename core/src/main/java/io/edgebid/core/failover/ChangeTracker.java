@@ -151,7 +151,8 @@ final class ChangeTracker {
         List<TableRow> rows = new ArrayList<>();
         while (isOldestDue(checkpointNanosByTaskId, CHECKPOINT_INTERVAL)) {
             String taskId = checkpointNanosByTaskId.pollFirstEntry().getKey();
-            rows.add(TableRows.encodeCheckpoint(taskId, table.getLedger().getTasks().findById(taskId)));
+            rows.add(TableRows.encodeCheckpoint(
+                    taskId, table.getLedger().getTasks().findById(taskId)));
             dueTaskIds.add(taskId);
         }
         for (String taskId : List.copyOf(dueTaskIds)) {

@@ -119,6 +119,11 @@ final class TableRole {
             startSurvey();
         } else if (current != null) {
             current.tick();
+        } else if (campaign != null && campaign.isLost() && campaign.isBlockedByOneWitness()) {
+            // Likewise. If it resigned, both would survey at once, and could split the witnesses in the same way for
+            // ever.
+            campaign = null;
+            startSurvey();
         } else if (campaign != null && campaign.isLost()) {
             campaign.getLease().resign(/* handback= */ false);
             campaign = null;

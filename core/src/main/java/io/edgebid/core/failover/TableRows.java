@@ -1,18 +1,18 @@
 package io.edgebid.core.failover;
 
-import io.edgebid.core.proto.Checkpoint;
-import java.util.HashMap;
-import java.util.Map;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.MessageLite;
+import io.edgebid.core.proto.Checkpoint;
 import io.edgebid.core.proto.StoredOutcome;
 import io.edgebid.core.proto.TableHeader;
 import io.edgebid.core.proto.TableRoundTrips;
 import io.edgebid.core.proto.TableRow;
 import io.edgebid.core.proto.TaskRecord;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** The content of a failover table, and its encoding as rows. The first character of a key gives the type of its value. */
@@ -37,7 +37,7 @@ record TableRows(TableHeader header, TableRoundTrips roundTrips, List<TaskRecord
                     case ROUND_TRIPS_KEY -> roundTrips = TableRoundTrips.parseFrom(row.getRowValue());
                     case TASK_PREFIX -> tasks.add(TaskRecord.parseFrom(row.getRowValue()));
                     case CHECKPOINT_PREFIX ->
- checkpointsByTaskId.put(row.getRowKey().substring(1), Checkpoint.parseFrom(row.getRowValue()));
+                        checkpointsByTaskId.put(row.getRowKey().substring(1), Checkpoint.parseFrom(row.getRowValue()));
                     case OUTCOME_PREFIX -> outcomes.add(StoredOutcome.parseFrom(row.getRowValue()));
                     default -> {}
                 }
@@ -47,7 +47,9 @@ record TableRows(TableHeader header, TableRoundTrips roundTrips, List<TaskRecord
         }
         tasks.replaceAll(task -> {
             Checkpoint checkpoint = checkpointsByTaskId.get(task.getSpec().getId());
-            return checkpoint == null ? task : task.toBuilder().setCheckpoint(checkpoint).build();
+            return checkpoint == null
+                    ? task
+                    : task.toBuilder().setCheckpoint(checkpoint).build();
         });
         return new TableRows(header, roundTrips, tasks, outcomes);
     }
@@ -62,7 +64,9 @@ record TableRows(TableHeader header, TableRoundTrips roundTrips, List<TaskRecord
 
     /** Leaves out the checkpoint, which is most of its size and changes at other times. A null {@code task} removes the row. */
     static TableRow encodeTask(String taskId, @Nullable TaskRecord task) {
-        return encodeRow(TASK_PREFIX + taskId, task == null ? null : task.toBuilder().clearCheckpoint().build());
+        return encodeRow(
+                TASK_PREFIX + taskId,
+                task == null ? null : task.toBuilder().clearCheckpoint().build());
     }
 
     /** A null {@code task}, or one without a checkpoint, removes the row. */
