@@ -74,6 +74,7 @@ public final class Ledger {
     private final EventTable events;
     private final GroupLineage lineage;
     private final BlobIndex blobs = new BlobIndex();
+    private final StateDeltas stateDeltas = new StateDeltas();
     private final FailoverRows failoverRows = new FailoverRows();
     private final Map<Integer, WorkerRecord> workers = new LinkedHashMap<>();
     private final Map<String, Generation> grantedGenerations = new LinkedHashMap<>();
@@ -262,7 +263,7 @@ public final class Ledger {
                 : null;
         if (task != null) {
             return LedgerRecord.newBuilder()
-                    .setChangeTask(RowChanges.describeChange(record.getPutTask(), task))
+                    .setChangeTask(RowChanges.describeChange(record.getPutTask(), task, stateDeltas))
                     .build();
         }
         Reservation reservation = record.hasPutReservation()
@@ -271,7 +272,8 @@ public final class Ledger {
         return reservation == null
                 ? record
                 : LedgerRecord.newBuilder()
-                        .setChangeReservation(RowChanges.describeChange(record.getPutReservation(), reservation))
+                        .setChangeReservation(
+                                RowChanges.describeChange(record.getPutReservation(), reservation, stateDeltas))
                         .build();
     }
 

@@ -63,10 +63,10 @@ final class RowChanges {
 
     private RowChanges() {}
 
-    static TaskChange describeChange(TaskRecord row, TaskRecord stored) {
+    static TaskChange describeChange(TaskRecord row, TaskRecord stored, StateDeltas deltas) {
         TaskRecord.Builder changed = row.toBuilder();
         int keptParts = omitKeptParts(TASK_PARTS, row, stored, changed);
-        Delta delta = StateDeltas.computeDelta(changed.getCheckpoint(), stored.getCheckpoint());
+        Delta delta = deltas.computeDelta(changed.getCheckpoint(), stored.getCheckpoint());
         if (delta.keptBlocks() != 0) {
             changed.setCheckpoint(delta.checkpoint());
         }
@@ -78,10 +78,10 @@ final class RowChanges {
                 .build();
     }
 
-    static ReservationChange describeChange(Reservation row, Reservation stored) {
+    static ReservationChange describeChange(Reservation row, Reservation stored, StateDeltas deltas) {
         Reservation.Builder changed = row.toBuilder();
         int keptParts = omitKeptParts(RESERVATION_PARTS, row, stored, changed);
-        Delta delta = StateDeltas.computeDelta(changed.getCheckpoint(), stored.getCheckpoint());
+        Delta delta = deltas.computeDelta(changed.getCheckpoint(), stored.getCheckpoint());
         if (delta.keptBlocks() != 0) {
             changed.setCheckpoint(delta.checkpoint());
         }

@@ -2,6 +2,7 @@ package io.edgebid.core.ledger;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
+import io.edgebid.core.model.Checkpoints;
 import io.edgebid.core.proto.Checkpoint;
 import java.util.Arrays;
 
@@ -13,33 +14,47 @@ final class StateDeltas {
     /** @param checkpoint has the state without the blocks of {@code keptBlocks} */
     record Delta(Checkpoint checkpoint, long keptBlocks) {}
 
-    private StateDeltas() {}
+    // Allocating these for each state cost as much as the rest of its write.
+    private final byte[] base = new byte[Checkpoints.MAX_INLINE_BYTES];
+    private final byte[] state = new byte[Checkpoints.MAX_INLINE_BYTES];
 
-    static Delta computeDelta(Checkpoint checkpoint, Checkpoint stored) {
-        if (checkpoint.getState().isEmpty() || stored.getState().size() < Long.SIZE) {
+    Delta computeDelta(Checkpoint checkpoint, Checkpoint stored) {
+        int sizeBytes = checkpoint.getState().size();
+        int baseBytes = stored.getState().size();
+        if (Math.min(sizeBytes, baseBytes) < Long.SIZE || Math.max(sizeBytes, baseBytes) > state.length) {
             return new Delta(checkpoint, 0);
         }
-        byte[] base = stored.getState().toByteArray();
-        byte[] state = checkpoint.getState().toByteArray();
-        int blockBytes = Math.ceilDiv(base.length, Long.SIZE);
+        stored.getState().copyTo(base, 0);
+        checkpoint.getState().copyTo(state, 0);
+        int blockBytes = Math.ceilDiv(baseBytes, Long.SIZE);
         long keptBlocks = 0;
-        ByteString.Output changed = ByteString.newOutput(state.length);
-        for (int start = 0; start < state.length; start += blockBytes) {
+        // Each run of changed blocks is appended to the front of state, which has been compared by then.
+        int changedBytes = 0;
+        int runStart = 0;
+        for (int start = 0; start + blockBytes <= Math.min(sizeBytes, baseBytes); start += blockBytes) {
             int end = start + blockBytes;
-            if (end <= Math.min(state.length, base.length) && Arrays.equals(state, start, end, base, start, end)) {
+            if (state[start] == base[start] && Arrays.equals(state, start, end, base, start, end)) {
                 keptBlocks |= 1L << (start / blockBytes);
-            } else {
-                changed.write(state, start, Math.min(end, state.length) - start);
+                changedBytes += copyRun(checkpoint, runStart, start, changedBytes);
+                runStart = end;
             }
         }
-
+        if (keptBlocks == 0) {
+            return new Delta(checkpoint, 0);
+        }
+        changedBytes += copyRun(checkpoint, runStart, sizeBytes, changedBytes);
         return new Delta(
-                keptBlocks == 0
-                        ? checkpoint
-                        : checkpoint.toBuilder()
-                                .setState(changed.toByteString())
-                                .build(),
+                checkpoint.toBuilder()
+                        .setState(ByteString.copyFrom(state, 0, changedBytes))
+                        .build(),
                 keptBlocks);
+    }
+
+    private int copyRun(Checkpoint checkpoint, int start, int end, int targetOffset) {
+        if (start < end) {
+            checkpoint.getState().substring(start, end).copyTo(state, targetOffset);
+        }
+        return end - start;
     }
 
     /** @throws IndexOutOfBoundsException if {@code delta} was not computed from {@code stored} */

@@ -33,6 +33,7 @@ class RowChangesTest {
             .setCheckpoint(LARGE_STATE)
             .build();
 
+    private final StateDeltas deltas = new StateDeltas();
     private final Ledger ledger = Ledger.restore(SITE, Ledger.EMPTY, 0, _ -> {});
 
     @Test
@@ -47,10 +48,10 @@ class RowChangesTest {
             Reservation reservation =
                     fillMessageFields(Reservation.newBuilder(), random).build();
 
-            assertThat(RowChanges.applyChange(RowChanges.describeChange(task, storedTask), storedTask))
+            assertThat(RowChanges.applyChange(RowChanges.describeChange(task, storedTask, deltas), storedTask))
                     .isEqualTo(task);
             assertThat(RowChanges.applyChange(
-                            RowChanges.describeChange(reservation, storedReservation), storedReservation))
+                            RowChanges.describeChange(reservation, storedReservation, deltas), storedReservation))
                     .isEqualTo(reservation);
         }
     }
@@ -101,10 +102,10 @@ class RowChangesTest {
             Reservation reservation =
                     Reservation.newBuilder().setCheckpoint(task.getCheckpoint()).build();
 
-            assertThat(RowChanges.applyChange(RowChanges.describeChange(task, storedTask), storedTask))
+            assertThat(RowChanges.applyChange(RowChanges.describeChange(task, storedTask, deltas), storedTask))
                     .isEqualTo(task);
             assertThat(RowChanges.applyChange(
-                            RowChanges.describeChange(reservation, storedReservation), storedReservation))
+                            RowChanges.describeChange(reservation, storedReservation, deltas), storedReservation))
                     .isEqualTo(reservation);
         }
     }
@@ -116,7 +117,7 @@ class RowChangesTest {
         state[3000] = 1;
 
         TaskChange change = RowChanges.describeChange(
-                TASK.toBuilder().setCheckpoint(createCheckpoint(state, 1)).build(), TASK);
+                TASK.toBuilder().setCheckpoint(createCheckpoint(state, 1)).build(), TASK, deltas);
 
         assertThat(change.getRow().getCheckpoint().getState().size()).isEqualTo(2 * 64);
     }
