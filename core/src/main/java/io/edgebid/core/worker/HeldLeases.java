@@ -20,6 +20,7 @@ final class HeldLeases {
     private final long killMarginNanos;
     private final Map<LeaseId, SiteLease> siteLeases = new LinkedHashMap<>();
     private long leaseExpiryNanos = Timing.NEVER;
+    private long grantedExpiryNanos = Timing.NEVER;
 
     /** {@code killMarginNanos} is that of {@link TaskExecutor#getKillMarginNanos}. */
     HeldLeases(long killMarginNanos) {
@@ -29,7 +30,9 @@ final class HeldLeases {
     void applyGrant(WorkerCommand command) {
         if (command.getWorkerLeaseNanos() > 0) {
 
-            leaseExpiryNanos = Math.max(leaseExpiryNanos, command.getLeaseStartNanos() + command.getWorkerLeaseNanos());
+            grantedExpiryNanos =
+                    Math.max(grantedExpiryNanos, command.getLeaseStartNanos() + command.getWorkerLeaseNanos());
+            leaseExpiryNanos = Math.max(leaseExpiryNanos, grantedExpiryNanos);
         }
         for (SiteLeaseDuration grant : command.getSiteLeasesList()) {
             SiteLease lease = getSiteLease(grant.getLease());
@@ -52,6 +55,11 @@ final class HeldLeases {
                 lease.expiryNanos = Math.max(lease.expiryNanos, extension.getStartNanos() + grant.getDurationNanos());
             }
         }
+    }
+
+    /** Returns when the worker lease would end without its extensions. */
+    long getGrantedExpiryNanos() {
+        return grantedExpiryNanos;
     }
 
     /** Returns whether the worker lease has missed a renewal. */

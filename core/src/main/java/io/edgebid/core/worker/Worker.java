@@ -112,8 +112,9 @@ public final class Worker {
 
     /** Returns null unless tasks depend on a lease that has missed a renewal, and has not ended. */
     public @Nullable LeaseExtension createExtensionRequest(long nowNanos) {
-        // A worker that no command reaches cannot be told to stop a task, so its lease must end in time.
-        if (executions.isIdle() || nowNanos >= getLeaseExpiryNanos() || nowNanos - commandNanos > Timing.LINK_TIMEOUT) {
+        // Only a grant shows that the leader stores this worker's states, and that its commands arrive. So extensions
+        // add at most one lease.
+        if (executions.isIdle() || nowNanos >= leases.getGrantedExpiryNanos()) {
             return null;
         }
         List<SiteLeaseDuration> siteLeases = leases.listOverdueSiteLeases(nowNanos).stream()

@@ -98,7 +98,7 @@ class OverloadedLeaderTest extends AbstractProtocolTest {
         FrameCapture commands = city.interceptFrames(
                 CityFixture.isFrom(ORIGIN).and(sent -> sent.frame().hasWorkerCommand()));
 
-        city.advanceMillis(8000);
+        city.advanceMillis(5000);
         commands.stopCapture();
 
         assertTasksNeverStopped();
@@ -109,7 +109,7 @@ class OverloadedLeaderTest extends AbstractProtocolTest {
         FrameCapture commands = city.interceptFrames(
                 CityFixture.isFrom(ORIGIN).and(sent -> sent.frame().hasWorkerCommand()));
 
-        city.advanceMillis(13_500);
+        city.advanceMillis(6200);
 
         assertThat(city.listRunningSites(GUEST)).doesNotContain(ORIGIN);
         commands.stopCapture();
@@ -129,7 +129,7 @@ class OverloadedLeaderTest extends AbstractProtocolTest {
         FrameCapture renewals = city.interceptFrames(CityFixture.isFrom(ORIGIN)
                 .and(sent -> sent.frame().hasWorkerCommand()
                         && sent.frame().getWorkerCommand().getStartsCount() == 0));
-        city.advanceMillis(4000);
+        city.advanceMillis(3500);
 
         starts.deliverFrames();
         city.advanceMillis(500);
@@ -172,9 +172,9 @@ class OverloadedLeaderTest extends AbstractProtocolTest {
     void leaderWaitsForTheEndOfAnExtensionBeforeItRestartsATask() {
         FrameCapture renewals = city.interceptFrames(CityFixture.isFrom(ORIGIN)
                 .and(sent -> sent.frame().hasWorkerReport() && sent.sender().index() == 3));
-        city.advanceMillis(6000);
+        city.advanceMillis(2400);
         city.isolateNode(city.getNode(ORIGIN, 3));
-        city.advanceMillis(6000);
+        city.advanceMillis(8000);
         renewals.stopCapture();
 
         assertThat(city.listExecutions(TASK)).hasSize(2);
