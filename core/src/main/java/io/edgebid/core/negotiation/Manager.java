@@ -405,6 +405,7 @@ public final class Manager {
                 .createAnnouncement()
                 .setLoadNanos(modelDemand.getMeasuredLoadNanos(
                         negotiation.demand.spec().getModel()));
+        announcement.setRoomScarce(selector.isRoomScarce(negotiation));
         if (negotiation.lastResort) {
             announcement.setLastResort(true);
         }
