@@ -51,8 +51,6 @@ public final class Bidder {
     private final Map<String, Long> firstHoldIdsByOrigin = new HashMap<>();
 
     private final GrowthMeter growthMeter;
-    private float scarceLimitMs;
-    private long scarcityNanos = Timing.NEVER;
     private long reviewedChangeCount;
     private long reviewedModelChangeCount;
 
@@ -77,7 +75,6 @@ public final class Bidder {
         models.describeWarmRoom(report, capacityPolicy.getRestores()::isBacklogged);
         return report.setHoldCount(reservations.getHoldCount())
                 .setGrowth((float) growthMeter.measureGrowth(measureForeignShare(), context.getNowNanos()))
-                .setScarceLatencyLimitMs(context.getAge(scarcityNanos) < Timing.MAX_BURST_DURATION ? scarceLimitMs : 0)
                 .setShedding(shedding.isShedding())
                 .setCommitLatencyMs((int) Timing.toMillis(context.getCommitLatencyNanos()))
                 .build();
@@ -92,10 +89,6 @@ public final class Bidder {
             // No other site takes the task, and this leader does not know all of its room yet.
             context.schedule(Timing.TIMER_RESOLUTION, () -> handleAnnouncement(origin, announcement));
             return;
-        }
-        if (announcement.getRoomScarce()) {
-            scarceLimitMs = (float) announcement.getSpec().getLatencyLimitMs();
-            scarcityNanos = context.getNowNanos();
         }
         AttemptKey key = new AttemptKey(origin, announcement.getAttemptId());
         Reservation existing = reservations.findByAttemptId(origin, key.attemptId());

@@ -87,17 +87,6 @@ record BidderScorer(long radiusNanos, double growth, LimitDistribution limits, d
         return weights;
     }
 
-    /** Returns whether the tasks with at most this limit would lack room, in a burst that takes all of the city's. */
-    boolean isRoomScarce(List<SiteEstimate> sites, long limitNanos) {
-        double eligibleRoom = 0;
-        double totalRoom = 0;
-        for (SiteEstimate site : sites) {
-            totalRoom += site.room();
-            eligibleRoom += site.rttNanos() <= limitNanos ? site.room() : 0;
-        }
-        return steering > 0 && eligibleRoom < totalRoom * limits.getShareBelow(limitNanos + 1);
-    }
-
     /** The reserved sites come first. */
     private static List<Integer> listIndexesByDistance(List<SiteEstimate> sites, int reservedCount, int count) {
         List<Integer> indexes = new ArrayList<>(count);

@@ -60,7 +60,7 @@ final class BidderSelector {
     /** The likely bidders of an earlier task, with their weights and their room for its {@code resources}. */
     @SuppressWarnings("ArrayRecordComponent") // Never compared or modified.
     private record Ranking(
-            List<Peer> sites, double[] weights, List<SiteEstimate> estimates, Resources resources, boolean roomScarce, long timeNanos) {}
+            List<Peer> sites, double[] weights, List<SiteEstimate> estimates, Resources resources, long timeNanos) {}
 
     private final LeaderContext context;
     private final PeerTable peers;
@@ -171,12 +171,6 @@ final class BidderSelector {
         }
     }
 
-    /** Returns whether the task's bidders should ask other origins to keep looser tasks away. They cannot know whose only near site it is. */
-    boolean isRoomScarce(Negotiation negotiation) {
-        Ranking ranking = rankingsByLimitNanos.get(negotiation.limitNanos);
-        return ranking != null && ranking.roomScarce();
-    }
-
     boolean isUnreachable(Peer peer) {
         return peer.getSilenceNanos(context.getNowNanos()) > OUTAGE_SILENCE || leases.isRevoked(peer.getId());
     }
@@ -277,15 +271,15 @@ final class BidderSelector {
             return new Selection(
                     sample(unlikely, weights, Math.min(2 * bidderCount, MAX_UNLIKELY_BIDDER_COUNT)), worthWaiting);
         }
-        BidderScorer scorer = new BidderScorer(radiusNanos, growth, limits, policy.steering());
-        double[] weights = scorer.scoreSites(
+        double[] weights = new BidderScorer(radiusNanos, growth, limits, policy.steering())
+                .scoreSites(
                         estimates,
                         negotiation.limitNanos,
                         peers.getSampleDelay().getMarginNanos());
         if (!restricted) {
             rankingsByLimitNanos.putLast(
                     negotiation.limitNanos,
-                    new Ranking(likely, weights.clone(), estimates, negotiation.resources, scorer.isRoomScarce(estimates, negotiation.limitNanos), context.getNowNanos()));
+                    new Ranking(likely, weights.clone(), estimates, negotiation.resources, context.getNowNanos()));
         }
         discountColdSites(negotiation, likely, weights);
         return new Selection(sample(likely, weights, Math.min(bidderCount, MAX_BIDDER_COUNT)), worthWaiting);
@@ -340,7 +334,6 @@ final class BidderSelector {
                 load.estimateUncertainty(negotiation.resources, context.getNowNanos() + rttNanos),
                 peer.getRtt().isBorderline(negotiation.limitNanos),
                 load.isAtOriginLimit(context.getLedger().getTasks().countTasksAt(peer.getId()))
-                        || load.isNeededByTighterTasks(negotiation.demand.spec(), context.getNowNanos())
                         || bidDelays.isSlow(peer, context.getNowNanos()));
     }
 

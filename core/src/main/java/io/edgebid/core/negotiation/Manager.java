@@ -405,7 +405,6 @@ public final class Manager {
                 .createAnnouncement()
                 .setLoadNanos(modelDemand.getMeasuredLoadNanos(
                         negotiation.demand.spec().getModel()));
-        announcement.setRoomScarce(selector.isRoomScarce(negotiation));
         if (negotiation.lastResort) {
             announcement.setLastResort(true);
         }

@@ -8,7 +8,7 @@ package io.edgebid.core.negotiation;
  * @param room what fits by its last report, less this origin's unanswered announcements
  * @param uncertainty what other origins have probably taken since that report
  * @param borderline the round trip is so near the task's limit that jitter often fails a bid's latency test
- * @param avoided it is much slower than most sites, tighter tasks need it, or it would decline because of this origin's holds and tasks
+ * @param avoided it is much slower than most sites, or would decline because of this origin's holds and tasks
  */
 record SiteEstimate(
         long rttNanos,

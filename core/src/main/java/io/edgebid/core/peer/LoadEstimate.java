@@ -8,7 +8,6 @@ import io.edgebid.core.model.Timing;
 import io.edgebid.core.model.WarmCapacity;
 import io.edgebid.core.proto.DeclineReason;
 import io.edgebid.core.proto.LoadReport;
-import io.edgebid.core.proto.TaskSpec;
 import java.util.HashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -113,14 +112,6 @@ public final class LoadEstimate {
     public boolean isAtOriginLimit(int taskCount) {
         return taskCount + announcedCount >= ReservationTable.MAX_COUNT_PER_FOREIGN_ORIGIN
                 || HoldCap.isReached(announcedCount, announced, reported.sum);
-    }
-
-    /** Returns whether a recent report asks for the site's room to be left to tasks with a tighter limit than {@code spec}. */
-    public boolean isNeededByTighterTasks(TaskSpec spec, long nowNanos) {
-        float limitMs = getReport().getScarceLatencyLimitMs();
-        return limitMs > 0
-                && (float) spec.getLatencyLimitMs() > limitMs
-                && nowNanos - reportNanos <= Timing.MAX_BURST_DURATION;
     }
 
     /** Returns how many tasks of this size the site gains per second, if a recent report tells. */
