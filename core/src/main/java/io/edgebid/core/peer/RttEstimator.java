@@ -269,7 +269,7 @@ public final class RttEstimator {
             history.removeFirst();
         }
         history.addLast(rttNanos);
-        int index = (int) (history.size() / 2 + 2 * Math.sqrt(history.size()));
+        int index = history.size() / 2 + (int) (2 * Math.sqrt(history.size()));
         historyBound = index < history.size() ? sortSamples(history)[index] : Long.MAX_VALUE;
     }
 
