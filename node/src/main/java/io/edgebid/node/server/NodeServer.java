@@ -197,13 +197,14 @@ public final class NodeServer {
      */
     public void start() {
         boolean servingEarly = dataDirectory.wasUsedBefore() || !Boolean.getBoolean(WARM_UP_FIRST_PROPERTY);
-        if (Boolean.getBoolean("edgebid.initializeClasses")) {
-            ProtocolClasses.initializeAll();
-            TrainedClasses.initializeAll();
-        }
         var _ = ProtocolWarmUp.exerciseProtocol(settings.policy(), plugin, () -> {
             if (servingEarly) {
                 startServing();
+            }
+            // Only now, since this starts a minute of compilation.
+            if (Boolean.getBoolean("edgebid.initializeClasses")) {
+                ProtocolClasses.initializeAll();
+                TrainedClasses.initializeAll();
             }
             ApiWarmUp.exerciseRequestPath(apiTls);
         });
