@@ -112,6 +112,7 @@ One file for each key decision: the problem, the options with their numbers, and
 - [One reconciler for each task](reconciler.md)
 - [Rolling out a new version](rollouts.md)
 - [A server's JVM](server-jvm.md)
+- [An origin's event loop](origin-loop.md)
 - [Six voters, five voters, and racks](six-voters.md)
 - [What six voters cost for each commit](deferred-followers.md)
 - [Readiness does not wait for a new voter's large states (no bug found)](readiness-and-new-voters.md)
