@@ -20,7 +20,7 @@ and the others had 8 or 9, so the rows overstate the gain by an unknown amount.
 | **The same with eager C2, warmed up with bursts** | 100% | **111; 350** | 940 | 0.2 |
 
 In the last row, eight of the ten seconds had a p99 of 129 to 157 ms. At the peak, answers stalled for 60 to 100 ms at a time, while the leader's loop was 66 to 70% busy and the other nodes' cores 92%.
-We suspect the followers' shared JVM, and did not trace it. That row had `SkipTier2IfPossible` and one C2 thread, both [since removed](#a-restart).
+We suspect the followers' shared JVM, and did not trace it. That row had one C2 thread, and two options that were [since removed](#a-restart).
 
 The loop's time for a request hardly fell, because a loop with time to spare makes smaller passes. At the peak it was 540 µs, statuses of running tasks included.
 
@@ -58,10 +58,18 @@ A start now compiles about 6,500 methods with C2, in 80 to 110 s. A new leader's
 
 ### A restart
 
-At full size, a restarted voter then listened only after 7 to 29 s. It initialized the classes first, and with `SkipTier2IfPossible` its methods waited in the interpreter for C2's queue.
-It now serves first, and every method gets C1's code meanwhile.
+At full size, a restarted voter then listened only after 7 to 29 s. These restarts ran on saturated cores, one or two of each, and vary by half.
 
-RESTART
+| | Until it answers, s | Main thread, s |
+|---|---|---|
+| C1 with the cache | 6.3 | 2.0 |
+| The C2 options of 08013522, without initializing any classes first | 30.1 | 5.4 |
+| Eager compilation | 26.3 | 6.0 |
+| Also classes initialized after it serves, and no `SkipTier2IfPossible` | 18.7 to 27.3 | 5.0 to 5.8 |
+| **Also no compilation at a method's fourth call** | 14.8 | 4.9 |
+| Also without a pre-touched heap; also without eager compilation (not adopted) | 11.9; 9.6 | 3.9; 2.8 |
+
+So eager compilation was not the main cause, as we had guessed: the older options compiled whatever a start called four times. **A restart still takes over twice as long as with C1.**
 
 ## Epoll and the end of a stream
 
@@ -70,4 +78,4 @@ of a whole response, and peer connections never half-close. We did not reproduce
 
 ## `herding` on one host
 
-HERDING
+Not fixed. We suspect the deleted commit pacer, which [gained a tenth](leader-cpu.md) on saturated cores, and wrote one that ignores the time of the leader's own sync. Its comparison did not finish, so it is not adopted.
