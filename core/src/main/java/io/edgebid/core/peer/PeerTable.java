@@ -165,6 +165,7 @@ public final class PeerTable {
     void replaceCandidate(Peer previous, Peer replacement) {
         stateStoreScanDue = true;
         Collections.replaceAll(candidates, previous, replacement);
+        Collections.replaceAll(nearestFirst, previous, replacement);
     }
 
     void handleStateStoreChange() {
