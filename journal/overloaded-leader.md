@@ -49,4 +49,57 @@ The first transfer was that of [a starved leader](slow-machines.md), which is ri
 **An extension must not revive a lease.** It overtakes commands, and so has no sequence number. After a lease had ended and the leader had restarted a task elsewhere,
 it would let a delayed start run that task again. So a worker applies it only to leases that have not ended, and no leader can have taken those for over.
 
+**The first version had three further defects**, which an outside check found by reading and then repeated in the simulator. Each was an old argument that "within one lease" something must have happened.
+
+| Argument | With unlimited extensions | Now |
+|---|---|---|
+| After 3 s without a command, no delayed one can start anything, so a worker forgets their order | A delayed start ran a task twice | It forgets the order only once its lease has ended |
+| Within one lease, each worker reports to a reconciling leader or stops | A forgotten execution ran on | No extension during a reconciliation |
+| A running task's states reach the ledger | A crash lost 11.5 s, with no error | A worker asks only while its last grant lasts, so extensions add at most 3 s |
+
 The simulator's tasks take no time, so it never ended a slice. `SimulatedNode.setStepNanos` now charges each step of sliced work, which `OverloadedLeaderTest` uses.
+
+## The second flood
+
+With all of that, the gateway's reproduction still lost every server. Most samples of its stalls were now in parsing and validating requests, which precede the queues.
+
+| Source | Change |
+|---|---|
+| Each of 21 forwarders repeated up to 128 calls in 25 ms, once they were 400 ms old | One a tick, until the leader answers a later call or the connection closes. As in TCP, that tells a loss from a delay |
+| Each of 10,000 waiting conversations repeated its `PUT` every second | A gateway has at most 256 open |
+| Each shed of 30 tasks ranked all 10,000 | Sheds share a ranking once they exceed the budget for scans |
+| Recoveries of all pending tasks ran in one tick | They run in time slices |
+| Starved leaders still handed over every 2 s | A saturated leader that got its leadership by a transfer keeps it for 30 s |
+
+## Results
+
+One run each, on cores of their own on a busy virtual machine, with the compact JVM profile. The changes of one row were not measured apart.
+
+| Slow site | Tasks stopped | `unknown` | Placed | Transfers |
+|---|---|---|---|---|
+| Before | 1,931 | 1,069 | 24% | Not logged |
+| Time slices, queues and extensions | 394, of the new leader's own machine | 686 | 26% | 1 |
+| Also the rules for transfers, the earlier notice and the admission signal | **0** | **0** | 32% | 0 |
+
+The Java client refused 2,196 and 2,701 calls in the last two rows. The origin's event loop had a sixth of a core.
+
+| Gateway | Outcome |
+|---|---|
+| Before: 10,000 streams on 12 cores | No stream began, and leaders stalled for up to 54 s |
+| The first changes | No stream began. Stalls of up to 2.8 s, and 16,374 executions stopped by their leases |
+| All changes: 5,000 streams on 8 cores, of which 1,500 moved in 10 s | **All moved, and none failed.** One transfer, and stalls of up to 0.6 s |
+
+In the last run the six cores of the nodes, adapters, servers and clients were saturated. Tokens were 2.9 s late at p99 during the moves, and a move paused its stream for 7 s at the median.
+
+A [full-size run](where-the-time-goes.md) of `metro` with the first changes lost 3 leases, on hosts whose hypervisors took a median of 13% of their time. Many other changes were in that build.
+
+## The client's false refusals
+
+`herding` has 75 calls a site in 200 ms, and once had 172 refused unsent. By the code, a stall of the caller is enough: it stretches the burst past 200 ms, and makes both the site and a ping look late.
+We did not repeat that run. As in 0.5.0, a gap between calls now counts as at most 5 ms. A call is also refused only after 1 s, when the site's own queue would refuse it, instead of 500 ms.
+
+## Left open
+
+- **A single step is not sliced**: a takeover's copy of the ledger, one envelope, one ranking, or a shutdown's moves. On a starved machine those took up to 0.7 s.
+- **A busy and starved leader is not found.** At full size, one that waited for a core 69% of the time kept its leadership. The ratio of processor time to elapsed time within a slice would show it.
+- Past the rate at which refusals alone saturate a leader, the clients' queue is served oldest first, so most answers are late.
