@@ -117,9 +117,11 @@ def refuse_only_request(record):
 
 
 def starve_urgent_submission(record):
+    """Damages every site, since only an announced submission overtakes another, and a site with room announces none."""
     record.faults.clear()
-    event = [event for event in record.get_events("site-0") if get_cause(event) == "submission"][-1]
-    event.update(reason="overloaded", move=event["move"] | {"priority": 9, "round_count": 0, "decision_ms": 600_000})
+    for site in record.city.sites:
+        event = [event for event in record.get_events(site) if get_cause(event) == "submission"][-1]
+        event.update(reason="overloaded", move=event["move"] | {"priority": 9, "round_count": 0, "decision_ms": 600_000})
 
 
 def delay_failovers(record):

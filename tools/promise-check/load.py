@@ -23,7 +23,7 @@ def describe_call(node, request, sent_us, status, answer):
 class LoadDriver:
     operation_weights = {"submit": 24, "offload": 26, "shed": 1, "cancel": 7, "get": 22, "site": 8, "holds": 12}
     long_behaviors = ("plain", "ignore_sigterm", "exit_once", "complete", "fork", "fork_ignore_sigterm", "slow_stop", "inline",
-                      "large", "large_slow_stop", "large_at_stop", "socket", "fork_socket", "delta_socket")
+                      "inline_delta", "large", "large_slow_stop", "large_at_stop", "socket", "fork_socket", "delta_socket")
     has_policies = False
     settle_s = 10
     # (site, machine, slots) for each machine on which task.py fails.

@@ -50,6 +50,7 @@ def parse_options():
     live.add_argument("--stop-timeout-ms", type=int, help="of task processes; default: the node's")
     live.add_argument("--weights-mib", type=int, default=0, help="of each model server; default: %(default)s")
     live.add_argument("--sync-ms", type=float, help="the median time of a sync on every disk; default: the host's")
+    live.add_argument("--jvm-option", action="append", default=[], help="passed to every node; may be repeated")
     for name, default in (("seed", 1), ("sites", 7), ("processes-per-site", 3), ("duration-s", 45), ("rate", 100),
                           ("concurrent-faults", 3)):
         live.add_argument(f"--{name}", type=int, default=default, help="default: %(default)s")

@@ -10,7 +10,7 @@ import time
 sys.path.insert(0, str(pathlib.Path(__file__).parent))
 import task
 
-BEHAVIORS = ("plain", "complete", "inline", "large")
+BEHAVIORS = ("plain", "complete", "inline", "inline_delta", "large")
 LOAD_TIME_S = 2
 output_lock = threading.Lock()
 

@@ -88,6 +88,7 @@ def run_session(options):
     with contextlib.ExitStack() as stack:
         consumer_port, arguments = (stack.enter_context(start_consumer(directory, models, options.stop_timeout_ms))
                                     if models else (None, ()))
+        arguments += tuple(f"--jvm-option={option}" for option in options.jvm_option)
         cluster = stack.enter_context(
             start_cluster(directory / "city.json", directory / "cluster", options.processes_per_site, arguments, options.upgrade_from))
         driver = driver_class(cluster, random.Random(f"load-{options.seed}"), consumer_port)

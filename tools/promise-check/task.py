@@ -22,13 +22,16 @@ FINAL_COUNT = 100
 LOAD_DURATIONS_S = {"load": 8, "hang": 3600}
 SLOW_STOP_S = 3
 MAX_INLINE_BYTES, MAX_STATE_BYTES = 4096, 2**20
-# Only a state of at least this size changes in part: each step changes one in STEPS_PER_BLOCK_CHANGE of its blocks.
+# A state of at least this size changes in part: each step changes one in STEPS_PER_BLOCK_CHANGE of its blocks.
 DELTA_STATE_BYTES, BLOCK_BYTES, STEPS_PER_BLOCK_CHANGE = 3 * 2**20 + 1000, 6000, 256
+# A small state of this size changes in part too, so a log has only some of its blocks.
+SMALL_DELTA_STATE_BYTES, SMALL_BLOCK_BYTES = 4001, 100
 # The size in bytes of a periodic checkpoint, and of the one at a stop.
 STATE_SIZES = {"inline": (MAX_INLINE_BYTES, MAX_INLINE_BYTES), "large": (MAX_STATE_BYTES, MAX_STATE_BYTES),
                "large_slow_stop": (MAX_STATE_BYTES, MAX_STATE_BYTES), "large_at_stop": (0, MAX_STATE_BYTES),
                "socket": (MAX_INLINE_BYTES, MAX_INLINE_BYTES), "fork_socket": (MAX_STATE_BYTES, MAX_STATE_BYTES),
                "delta_socket": (DELTA_STATE_BYTES, DELTA_STATE_BYTES), "huge_socket": (8 * DELTA_STATE_BYTES, 8 * DELTA_STATE_BYTES),
+               "inline_delta": (SMALL_DELTA_STATE_BYTES, SMALL_DELTA_STATE_BYTES),
                "oversized": (MAX_STATE_BYTES + 1, MAX_STATE_BYTES + 1)}
 STEPS_PER_LARGE_CHECKPOINT = 25
 # Turns ASCII into bytes that are not UTF-8, and back.
@@ -45,10 +48,11 @@ def encode_state(task, count, time_us, size):
     if not size:
         return header + "."
     import hashlib  # Most tasks never need it, and it slows their start.
-    if size >= DELTA_STATE_BYTES:
+    if size >= DELTA_STATE_BYTES or size == SMALL_DELTA_STATE_BYTES:
+        block_bytes = BLOCK_BYTES if size >= DELTA_STATE_BYTES else SMALL_BLOCK_BYTES
         return (header.ljust(64) + "".join(
-            hashlib.shake_128(f"{task} {index} {(count + 7 * index) // STEPS_PER_BLOCK_CHANGE}".encode()).hexdigest(BLOCK_BYTES // 2)
-            for index in range(size // BLOCK_BYTES + 1)))[:size]
+            hashlib.shake_128(f"{task} {index} {(count + 7 * index) // STEPS_PER_BLOCK_CHANGE}".encode()).hexdigest(block_bytes // 2)
+            for index in range(size // block_bytes + 1)))[:size]
     return (header + hashlib.shake_128((task + header).encode()).hexdigest(size // 2))[:size]
 
 

@@ -18,8 +18,8 @@ class ExtendedLeaseStateTest extends AbstractCheckpointTest {
     @ValueSource(booleans = {true, false})
     void crashAfterLostReportsLosesAtMostTenSeconds(boolean deliversExtensions) {
         startTask(deliversExtensions);
-        FrameCapture reports = city.interceptFrames(
-                isFrom(ORIGIN).and(sent -> sent.frame().hasWorkerReport() && sent.sender().index() == WORKER));
+        FrameCapture reports = city.interceptFrames(isFrom(ORIGIN)
+                .and(sent -> sent.frame().hasWorkerReport() && sent.sender().index() == WORKER));
         city.advanceMillis(OUTAGE_MILLIS);
 
         city.getNode(ORIGIN, WORKER).cutPower();

@@ -60,8 +60,9 @@ class LeaseExtensionTest extends AbstractRepairTest {
     void forcedRecoveryEndsTheForgottenExecutionOfAWorkerWhoseReportsAreLost(boolean deliversExtensions) {
         submitToHost();
         city.getNode(ORIGIN, 2).cutPower();
-        FrameCapture replication = city.interceptFrames(
-                isFrom(ORIGIN).and(sent -> sent.receiver().index() == WORKER_INDEX && sent.frame().hasReplication()));
+        FrameCapture replication = city.interceptFrames(isFrom(ORIGIN)
+                .and(sent ->
+                        sent.receiver().index() == WORKER_INDEX && sent.frame().hasReplication()));
         city.recallTask(ORIGIN, TASK);
         city.advanceMillis(1000);
         assertExecutionsInTurn(HOST, ORIGIN);
