@@ -6,6 +6,7 @@ One file for each key decision: the problem, the options with their numbers, and
 - [Negotiation policy](negotiation-policy.md)
 - [Scarce capacity in a large city](scarce-capacity.md)
 - [Selecting bidders within a radius](selection.md)
+- [The wait when no processor is short](wait-path.md)
 - [Warm spare capacity, and bids that price the load](warm-capacity.md)
 - [Admission control and overload](admission-control.md)
 - [One admission queue, and clients last](admission-queue.md)

@@ -142,3 +142,5 @@ A site takes at most 4,096 tasks of one origin, which selection ignored. It now 
 - No timer or batching delay is left on the path. `metro-small`'s tail is the [queue that states build](state-congestion.md) at the origin's uplink, which an announcement and a confirm each pass, and the second announcements that it causes.
   The shorter queue also lowered the gap's p99 from 55 to 46 ms, but raised that of the sources' release from 2.1 to 3.2 s. It is not adopted, since the links' utilization was not measured with it.
 - The 10 ms by which winners exceed the needed radius are the price of [not knowing a burst's size](#roofline). We did not change that rule: its best fixed radius gains 6 ms, and the trials above lost with a smaller prior.
+
+[The wait when no processor is short](wait-path.md) continues from here, with commit latencies as distance, a smaller radius, and round trip samples under load.
