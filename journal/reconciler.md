@@ -95,6 +95,21 @@ A guess for the difference is that an idle leader makes more and smaller commits
 What is left is cache misses and, under C1, the `equals` of records, which goes through method handles (12 µs). Caching the typed task would save 5 µs, and a faster deflate level 2.
 In the first full-size run, the reconciler had 4% of an origin's loop, and the ledger 8%, most of it for periodic states.
 
+### A second pass
+
+In a profile of `metro`'s busiest origin with C1, the reconciler, its codecs, events and both ledgers were 27% of the event loop, and no single method had more than 2%. These changes followed.
+Their shares are from that profile, and were too small to time by themselves.
+
+| Change | Share before |
+|---|---|
+| Task ids are sorted at the next listing, and not at each submission | 0.9% in the controller's ledger, and about as much in the committed one |
+| A grant's lease id and witnesses are built once for each renewal, and not for each confirm | 1.5% for the whole grant |
+| A write touches only the indexes and totals that change | Over 1% |
+| The peers are scanned for a missing state store only after a change; `Allocation.Id` has its own `equals` | Under 1% each |
+
+`tools/measure/measure-offload-cpu` repeats the bursts of the table above. **Whether an offload now costs no more than in 0.5.0 is not measured**: only one run of 0.5.0 has ended, under a profiler on a saturated host.
+Compare the whole process too, since the network thread has taken work from the event loop and added hand-overs.
+
 ## Random seeds
 
 Five of 3,200 new seeds failed, on three builds. Two did by an error of the laboratory. In 710281 a recall took over a stalled preparation, and the checker saw a loaded model and so nothing to prepare. It now asks whether the
@@ -134,8 +149,10 @@ The aim was two thirds of 3,900 lines, which is 2,600. The count is `wc -l` over
 | Release 0.5.0 | 20 | 4,167 | 3,010 |
 | At the switch-over | | 4,354 | |
 | eb81775c | 27 | 4,638 | 3,331 |
+| 042bd6aa | 27 | 4,766 | 3,431 |
 
 Since the switch-over, timed bids have added 102 lines, the state store with its pre-copy 37, digests in renewals 31, the window of evictions 29, site failover about 30, and making room within a site 6.
+After eb81775c, periodic progress added 63 lines, first large states 28, time slices 26 and takeovers 11. Nothing was deleted: each deletion below waits for the end of format 5, or gives up a behavior. **The aim is missed.**
 The old code used the row as its model, and so needed no types, codecs or facts, which are 1,204 lines. Even without all of them, over 3,400 would be left.
 
 The rules cannot go either. One run of the protocol tests had 33 of the smallest rules switched off together, and 34 tests failed. By their names, they account for 25 of the rules.
