@@ -92,6 +92,7 @@ The Java client refused 2,196 and 2,701 calls in the last two rows. The origin's
 In the last run the six cores of the nodes, adapters, servers and clients were saturated. Tokens were 2.9 s late at p99 during the moves, and a move paused its stream for 7 s at the median.
 
 A [full-size run](where-the-time-goes.md) of `metro` with the first changes lost 3 leases, on hosts whose hypervisors took a median of 13% of their time. Many other changes were in that build.
+A later `metro-faults`, with all of these changes, lost no lease and had no `unknown`. Neither the 10,000 streams nor the [tenfold overload](one-limiter.md) has run on them.
 
 ## The client's false refusals
 
