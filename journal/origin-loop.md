@@ -70,6 +70,7 @@ At full size, a restarted voter then listened only after 7 to 29 s. These restar
 | Also without a pre-touched heap; also without eager compilation (not adopted) | 11.9; 9.6 | 3.9; 2.8 |
 
 So eager compilation was not the main cause, as we had guessed: the older options compiled whatever a start called four times. **A restart still takes over twice as long as with C1.**
+The first burst was not measured again with these options.
 
 ## Epoll and the end of a stream
 
