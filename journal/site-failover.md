@@ -73,24 +73,37 @@ Giving it away is then a handback, which stops nothing, and the tasks still outl
 
 ## Measured
 
-`tools/measure/measure-failover`: five sites of three processes on 8 cores of a shared 32-core virtual machine, with the laboratory's default JVM options and round trips of 8 to 14 ms.
+`tools/measure/measure-failover`: five sites of three processes on 8 cores of a shared, busy 32-core virtual machine, with the laboratory's default JVM options (C1) and round trips of 8 to 14 ms.
 The origin has 1,000 simulated tasks with states of 1 KiB, and gets two bursts of 300 offloads a second. All of its processes are killed in the middle of the second. One run each.
 
-| | Measured | Target |
-|---|---|---|
-| Tasks at other sites that stopped | 0 of 450 | None |
-| The API answers again | 3.9 s | 5 s |
-| The 510 tasks at home or in a handover start | 9.9 s, the last one | 12 s |
-| Acknowledged cancels undone | 0 of 32 | None |
+| | First version | 39786450, before its last rebase | Target |
+|---|---|---|---|
+| Tasks at other sites that stopped | 0 of 450 | 0 of 443 | None |
+| The API answers again | 3.9 s | 3.9 s | 5 s |
+| The last of about 510 tasks at home or in a handover starts | 9.9 s | 10.0 s | 12 s |
+| The oldest state from which one starts | Not measured | 7.5 s | 10 s |
+| Acknowledged cancels undone | 0 of 32 | 0 of 33 | None |
 
-| Offloads without a fault | `continue` | `failover` |
-|---|---|---|
-| Wait on real processes, p50 and p99 | 45 and 57 ms | 51 and 85 ms |
-| Wait in the simulator | 31 and 32 ms | 33 and 49 ms |
-| Background messages a second, per site, on real processes | 11 | 29 |
+Neither checker found a broken promise in that record. The second one disagrees with the report's `holds_per_placement`, since it counts the preload's 1,000 holds. The modes `cut` and `pause` have not run.
 
-So a failover task's offload misses "unchanged". The simulator's p99 is one more round trip, which fits the answers that wait for their pending move to reach a witness. I did not profile the rest.
-A site without witnesses pays a map lookup for each request and a suffix test for each envelope, and sends no new message. I did not time that against the commit before.
+| An offload's wait without a fault, p50 and p99 in ms | `continue` | `failover` |
+|---|---|---|
+| First version: real processes | 45, 57 | 51, 85 |
+| First version: simulator | 31, 32 | 33, 49 |
+| Announcements wait for no row, and a move's steps share a write: simulator | 28, 31 | 32, 35 |
+| The same, prepared moves of 20,000 bytes | 31, 40 | 34, 45 |
+| The same on real processes, on a shared disk | 62, 97 | 93, 205 |
+| Answers skip the site's log, and urgent rows are pipelined: real processes, tmpfs | 46, 64 | 76, 153 (a third of the time waiting for a core), and 66, 92 under a profiler |
+| The same, prepared moves | 58, 94 | 88, 211 |
+| Checkpoints travel apart from their rows, with other changes of the leader | 48, 79 | 68, 88 |
+
+**So "unchanged" is still missed on real processes**, by 20 ms at the median. These are single runs on a loaded host, and say little about each change by itself.
+The protocol is no longer the cause: in the simulator, offloads to the same winner take 31.0 against 30.9 ms, and the rest of its difference is a second round of bids in the first burst, which I did not trace.
+What stands in the way is processor time. At 300 offloads a second the origin's event loop is 70 to 85% busy under either policy, so any further work queues. The profile is flat: the envelopes between the table and
+its own host take about a sixth of that loop, and each witness's leader is 18% busy instead of 2%. The confirm also waits for one more local commit, to prove the leadership behind its lease.
+
+On real processes, `tools/promise-check` passed `returning_origin` (1,471 calls, 9 faults), `failing_successor` (635 calls, 9 faults), `lost_origin`, `takeover_chats` (153 replies, longest pause 10.3 s) and `large_states`, once each.
+The first four have 12 to 30 tasks. The first three ran before the checkpoints got rows of their own. `failing_witnesses`, which showed the old state, was not repeated.
 
 ## What the random runs found
 
@@ -104,29 +117,35 @@ They check safety and convergence. The times are checked only by `SiteFailoverTe
 | | 1 | Not particular to failover: an origin took the stop of a confirmed task for a failed preparation, and never resumed it |
 | 1,200 | 1 | A cancelled task's release waited for the witnesses and its suspend did not, so the table and the host in one process answered each other in a loop. Read from a stack trace |
 | | 1 | An acting origin resigned to outbid a failed candidate's promise. That let the candidate campaign beside it again, for 429 ballots. It now keeps its lease while it raises its ballot |
-| | 1 | Still fails (1000001283): a `PUT` that was answered `unknown` waited 17 s at a paused node, looked new, and replaced a later version. The README lists that issue for cancels. `FailoverClients` should send `If-Match` |
+| | 1 | 1000001283: the simulator did not age a request at a paused node (above) |
+| 3000 to 3249, on 08013522 | 0 | |
+| 4000 to 4399, before urgent rows were pipelined | 0 | |
+| 4400 to 5899, on a23ccc11 before its rebases, which also repeats every answered move | 1 | 4552: the new check's own mistake. The winner completed the task, and lost its disks while the origin reached no two witnesses. That is the case that no protocol avoids |
+| | 1 | 5655: **a livelock.** With an unverified witness a quorum needs all three. Two candidates split them two to one, both resigned, and both surveyed again at the same tick. The one with two promises now keeps them while it raises its ballot |
 
-The last three failed on commit 8d55fa3e, where the first two pass with their fixes alone. Seed 1000001553 no longer shows its bug on later commits, so neither fix has a test that is known to fail without it.
-Only 30 seeds have run since those fixes. No seed has run a task twice or lowered a token. Six seeded bugs, one for each safety rule, fail a directed test.
+The ranges count from 1,000,000,000. That makes about 4,400 seeds of the 20,000 planned, and none on the final code: a seed took 2.4 to 3 s of a core on the shared host, with a flat profile.
+"A promise names its holder" had seemed to replace the design's rank bits. It does for safety, and did not for liveness.
+Seed 5655 passes with the fix alone on the build where it failed. Neither it nor the two earlier loops has a directed test. No seed has run a task twice or lowered a token. Nine seeded bugs each fail a directed test.
 
 ## Can `continue` be retired?
 
-Not yet. It would delete about 1,100 lines (`Witness`, `WitnessSelector`, `StatusRelay`, `RelayTable`, `ReleaseRelay`, `ForgottenLeases`, `RollbackDetector`, `HeardPositions`) and their hooks. Against that:
+No. It would delete 1,078 lines (`Witness`, `WitnessSelector`, `StatusRelay`, `RelayTable`, `ReleaseRelay`, `ForgottenLeases`, `RollbackDetector`, `HeardPositions`) and their hooks. Against that, in the runs above:
 
-- A failover task stops at home in a cut. `continue` is the only policy that survives both that and its origin's outage elsewhere.
-- Its offload is slower, and the background traffic is 2.6 times as high (above).
-- It needs four sites, and takeovers contact every site of the city.
-- `TableHost` relies on the rollback detection: a host does not list while it may have been rolled back.
+| | `continue` | `failover` |
+|---|---|---|
+| A task at an origin that is cut off | Runs on | Stops, and starts elsewhere after up to 12 s. With no reachable room it stays down |
+| An offload's median wait | 48 ms | 68 ms |
+| Background messages a second, per site | 9 | 25 |
+| Bytes sent between sites, per byte of state moved | 3.4 | 26, before checkpoints got their own rows |
+| Sites needed | One | Four |
 
-Decide again after steps 1 to 3 below.
+The first row decides it: a camera at a site with bad backhaul needs `continue`, and neither other policy survives both that cut and its origin's outage elsewhere.
+Also, a takeover contacts every site of the city, and `TableHost` relies on the rollback detection, so the last two classes would stay.
 
 ## Next steps
 
-0. **Write directed tests** for the two loops above, and have `FailoverClients` send `If-Match`.
-1. **Follow the acting origin** in `gateway` (its `SiteClient` and event subscription), `dashboard`, `apply`, `events` and the lab's `LoadDriver`. `EventSubscription` needs the parameter `origin` and a choice among sites, as `ActingOriginSelector` has for calls. The routes exist.
-2. **Give a lost origin's tasks away for good** in `site remove`. Today the origin must stay in the directory. Simplest: let the directory keep its id, district and witnesses without machines, and name a home site for `TableIds.getSiteId` to resolve to. Hosts should also free a table's rows once its origin has left the directory, and a former witness its copy.
-3. **Offload speed.** Each step of a move goes to three witnesses at once, and their commits compete with bids. Try sending placements once a tick, and a checkpoint only if it has changed. Measure with `tools/measure/measure-failover`.
-4. **Run 20,000 seeds:** `bin/edgebid simulate --random --seeds 1000000000..1000019999`, at about 1.2 s of a core each. Add to `FailoverRun` tasks of other policies, sheds, drains, full sites, orderly shutdowns, and the age of the restored state.
-5. **Teach the checkers the policy.** `lab.check` treats a failover task as `continue`, so it excuses downtime that it should not, and reports a stop after a cut. Add its rows to `tools/promise-check`.
-6. **Show it.** `GET /v1/site`, the metrics and the alerts say nothing of who acts, of an unverified witness, or of these tasks' counts. `city init` could choose the witnesses.
-7. **Large cities.** A takeover asks every site for a listing, and reads the whole table with ten minutes of answers, whose retention then begins again. Store the hosts that have a lease in the header, and fetch the answers after the tasks.
+1. **Run the remaining seeds** on the final code: `bin/edgebid simulate --random --seeds 1000005900..1000025899`, about 15 core-hours. Add to `FailoverRun` tasks of other policies, sheds, drains, full sites, an inherited table, and the age of the restored state.
+2. **Run `measure-failover` with `cut` and `pause`**, and the pair of waits three times on a quiet host.
+3. **Offload speed.** Pass messages between a table and its own host without envelopes, as a site does for its own tasks.
+4. **Large cities.** A takeover asks every site for a listing, and reads the whole table with ten minutes of answers, whose retention then begins again. Store the hosts that have a lease in the header, and fetch the answers after the tasks.
+5. Clients do not follow an inherited table to the witnesses when its new home fails. They must pass `origin` themselves.
