@@ -79,4 +79,14 @@ of a whole response, and peer connections never half-close. We did not reproduce
 
 ## `herding` on one host
 
-Not fixed. We suspect the deleted commit pacer, which [gained a tenth](leader-cpu.md) on saturated cores, and wrote one that ignores the time of the leader's own sync. Its comparison did not finish, so it is not adopted.
+Not fixed. We suspected the deleted commit pacer, which had [gained a tenth](leader-cpu.md) on saturated cores. **Pacing does not explain it.** These ran alternately on 32 cores, with three processes a site and the compact profile.
+Five further runs hit our timeouts while the hypervisor withheld cores, two of them 0.5.0's.
+
+| Build | Wait p50; p99, ms | Of 3,000: placed; refused by the client |
+|---|---|---|
+| 0.5.0 | 402; 624 | 3,000 |
+| feec71c9 | 561; 778 and 564; 834 | 2,975; 25 and 2,996; 4 |
+| With 0.5.0's pacer | 808; 1,031 and 585; 865 | 2,972; 0 and 2,970; 7 |
+| With a pacer that ignores the time of the leader's own sync | 503; 746 and 513; 838 | 2,998; 0 and 3,000; 0 |
+
+The last may gain a tenth of the median, but not the p99, and is not adopted. A request now takes 2.0 to 2.1 messages against 1.8, which is the next thing to trace.
