@@ -286,7 +286,9 @@ final class LoadDriver implements ReplayTarget {
         // The first call opens the connections and loads the samplers' code, which can take longer than a burst.
         deliverResult(
                 combineAll(connections)
-                        .thenRunAsync(this::prepareFaults, faultExecutor)
+                        .thenCompose(_ -> CompletableFuture.runAsync(this::prepareFaults, faultExecutor)
+                                // A scenario can restart that host first. Otherwise its fault fails, in the history.
+                                .exceptionally(_ -> null))
                         .thenCompose(_ -> usageControl.startSampling(scenario, timing)),
                 _ -> {
                     // Otherwise the full collection shrinks the heap, and the burst needs young collections.
