@@ -100,7 +100,7 @@ Neither checker found a broken promise in that record. The second one disagrees 
 **So "unchanged" is still missed on real processes**, by 20 ms at the median. These are single runs on a loaded host, and say little about each change by itself.
 The protocol is no longer the cause: in the simulator, offloads to the same winner take 31.0 against 30.9 ms, and the rest of its difference is a second round of bids in the first burst, which I did not trace.
 What stands in the way is processor time. At 300 offloads a second the origin's event loop is 70 to 85% busy under either policy, so any further work queues. The profile is flat: the envelopes between the table and
-its own host take about a sixth of that loop, and each witness's leader is 18% busy instead of 2%. The confirm also waits for one more local commit, to prove the leadership behind its lease.
+its own host take about a sixth of that loop, with their handling, and each witness's leader is 18% busy instead of 2%. The confirm also waits for one more local commit, to prove the leadership behind its lease.
 
 On real processes, `tools/promise-check` passed `returning_origin` (1,471 calls, 9 faults), `failing_successor` (635 calls, 9 faults), `lost_origin`, `takeover_chats` (153 replies, longest pause 10.3 s) and `large_states`, once each.
 The first four have 12 to 30 tasks. The first three ran before the checkpoints got rows of their own. `failing_witnesses`, which showed the old state, was not repeated.
