@@ -17,12 +17,13 @@ CONTEXT_TOKEN_COUNT = 32768
 parser = argparse.ArgumentParser(description=__doc__)
 parser.add_argument("output", help="the GGUF file to write")
 parser.add_argument("--feed-forward-length", type=int, default=1 << 18, help="more makes the model larger and slower")
+parser.add_argument("--block-count", type=int, default=1, help="a prefill skips the last block's feed-forward layer, so more makes it slower")
 arguments = parser.parse_args()
 writer = gguf.GGUFWriter(arguments.output, "llama")
 writer.add_context_length(CONTEXT_TOKEN_COUNT)
 writer.add_embedding_length(WIDTH)
 writer.add_feed_forward_length(arguments.feed_forward_length)
-writer.add_block_count(1)
+writer.add_block_count(arguments.block_count)
 writer.add_head_count(1)
 writer.add_layer_norm_rms_eps(1e-5)
 
@@ -45,14 +46,16 @@ output = numpy.zeros_like(embeddings)
 output[-WORD_COUNT:] = 100 * numpy.roll(embeddings[-WORD_COUNT:], 1, axis=0)
 writer.add_tensor("token_embd.weight", embeddings)
 writer.add_tensor("output.weight", output)
-for name in ("output_norm", "blk.0.attn_norm", "blk.0.ffn_norm"):
-    writer.add_tensor(name + ".weight", numpy.ones(WIDTH, numpy.float32))
-for name in ("attn_q", "attn_k", "attn_v", "attn_output"):
-    writer.add_tensor(f"blk.0.{name}.weight", 0.01 * random.standard_normal((WIDTH, WIDTH), numpy.float32))
-# These add nothing to the result. They only take time, as a real model's do.
-for name in ("ffn_gate", "ffn_up"):
-    writer.add_tensor(f"blk.0.{name}.weight", numpy.zeros((arguments.feed_forward_length, WIDTH), numpy.float32))
-writer.add_tensor("blk.0.ffn_down.weight", numpy.zeros((WIDTH, arguments.feed_forward_length), numpy.float32))
+writer.add_tensor("output_norm.weight", numpy.ones(WIDTH, numpy.float32))
+for block in range(arguments.block_count):
+    for name in ("attn_norm", "ffn_norm"):
+        writer.add_tensor(f"blk.{block}.{name}.weight", numpy.ones(WIDTH, numpy.float32))
+    for name in ("attn_q", "attn_k", "attn_v", "attn_output"):
+        writer.add_tensor(f"blk.{block}.{name}.weight", 0.01 * random.standard_normal((WIDTH, WIDTH), numpy.float32))
+    # These add nothing to the result. They only take time, as a real model's do.
+    for name in ("ffn_gate", "ffn_up"):
+        writer.add_tensor(f"blk.{block}.{name}.weight", numpy.zeros((arguments.feed_forward_length, WIDTH), numpy.float32))
+    writer.add_tensor(f"blk.{block}.ffn_down.weight", numpy.zeros((WIDTH, arguments.feed_forward_length), numpy.float32))
 
 writer.write_header_to_file()
 writer.write_kv_data_to_file()

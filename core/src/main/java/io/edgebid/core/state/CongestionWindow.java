@@ -86,6 +86,8 @@ public final class CongestionWindow<P> {
     private long drainedNanos = Timing.NEVER;
 
     private long nextProbeNanos = Timing.NEVER;
+    private long stallNanos;
+    private int stalledWindowBytes;
     private boolean congested;
     private long congestionNanos = Timing.NEVER;
     /** The latest estimate of the wait in the link's queue, and its time. */
@@ -96,6 +98,12 @@ public final class CongestionWindow<P> {
     /** {@code frameBytes} is the usual size of a frame, and the smallest window. */
     public CongestionWindow(int frameBytes) {
         this.frameBytes = frameBytes;
+    }
+
+    /** Takes delays of up to {@code newStallNanos} for this machine's own, while the window is under {@code maxWindowBytes}. */
+    public void tolerateStalls(long newStallNanos, int maxWindowBytes) {
+        stallNanos = newStallNanos;
+        stalledWindowBytes = maxWindowBytes;
     }
 
     /** Returns whether a frame may be sent to a peer that has none in flight. */
@@ -204,6 +212,7 @@ public final class CongestionWindow<P> {
             queueNanos = nowNanos;
             long targetRttNanos =
                     path.baseRttNanos + Math.max(TARGET_DELAY, path.baseRttNanos >> 2) / urgency.delayDivisor;
+            targetRttNanos += windowBytes < stalledWindowBytes ? stallNanos : 0;
             double gain = (double) targetRttNanos / Math.max(1, filteredRttNanos) - 1;
             path.delayedNanos = gain < 0 ? Math.min(path.delayedNanos, nowNanos) : Long.MAX_VALUE;
             // A pause of either machine delays the frames that were in flight. Only a queue delays the later ones too,

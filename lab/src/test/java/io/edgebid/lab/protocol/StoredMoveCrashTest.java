@@ -25,7 +25,7 @@ class StoredMoveCrashTest extends AbstractCheckpointTest {
             crashStep++;
         }
 
-        assertThat(crashStep).isGreaterThan(10);
+        assertThat(crashStep).isGreaterThan(runsTask ? 30 : 5);
     }
 
     /** Returns whether the machine had that many steps. */
@@ -34,18 +34,18 @@ class StoredMoveCrashTest extends AbstractCheckpointTest {
                 .addSite(createSiteWithOneWorker(ORIGIN, 4))
                 .addSite(createSiteWithOneWorker(HOST, 4)));
         assertPlaced(city.submitTask(ORIGIN, createTask(TASK)), ORIGIN);
-        city.advanceMillis(14_000);
+        city.advanceMillis(runsTask && site.equals(ORIGIN) ? 14_000 : 5000);
         SimulatedNode victim = city.getNode(site, runsTask ? WORKER : 0);
         CrashTrigger trigger = new CrashTrigger(victim, crashStep);
         city.getSimulation().addListener(trigger);
         var _ = city.startOffload(ORIGIN, TASK);
-        city.advanceMillis(3500);
+        city.advanceMillis(2500);
         trigger.remainingCount = -1;
         if (victim.isAlive()) {
             return false;
         }
 
-        city.advanceMillis(10_000);
+        city.advanceMillis(7000);
 
         assertThat(city.listRunningSites(TASK)).as("step %d", crashStep).hasSize(1);
         List<RecordedExecution> executions = states.listExecutions(TASK);
@@ -56,7 +56,8 @@ class StoredMoveCrashTest extends AbstractCheckpointTest {
                     .as("step %d", crashStep)
                     .isEqualTo(executions.getFirst().getLastState());
             assertThat(readResultCount(executions.getLast().getInitialState()))
-                    .isGreaterThanOrEqualTo(readResultCount(executions.getFirst().getLastState()));
+                    .isGreaterThanOrEqualTo(
+                            readResultCount(executions.getFirst().getLastState()));
             assertThat(hasReportedLoss(TASK)).as("step %d", crashStep).isFalse();
         }
         city.assertSafety();

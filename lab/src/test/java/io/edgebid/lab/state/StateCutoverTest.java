@@ -75,6 +75,20 @@ class StateCutoverTest {
         city.runUntil(() -> tasks.stream().allMatch(task -> task.isStopped() || !task.node.isAlive()), 3000);
     }
 
+    @ParameterizedTest
+    @CsvSource({"1000, 3000, 20", "20, 6000, 150"})
+    void stalledMachineKeepsItsRateAndDelaysOthersByAboutItsStalls(
+            double mbps, double maxMillis, double maxQueueMillis) {
+        city.linkMbps = mbps;
+        TestExecution task = startTasks(1, 8 * MIB, 1, 0.02).getFirst();
+        task.node.maxStallMillis = 80;
+
+        startMove(task);
+        city.runUntil(() -> !gapsMillis.isEmpty(), maxMillis);
+
+        assertThat(city.maxQueueMillis).isLessThan(maxQueueMillis);
+    }
+
     @Test
     void smallTaskDoesNotWaitForALargeOne() {
         city.linkMbps = 100;

@@ -35,6 +35,9 @@ final class StoreNode {
     MemoryDisk disk = new MemoryDisk();
     StateService store;
     double syncMillis = 2;
+    /** Each wake-up waits for up to this long, as for a hypervisor, and so does the arrival time of a frame. */
+    double maxStallMillis;
+
     int syncCount;
     int writeCount;
     boolean writesFail;
@@ -144,6 +147,7 @@ final class StoreNode {
 
     private final class StoreProcess implements EventLoop {
         boolean alive = true;
+        long stallEndNanos;
 
         @Override
         public long nanoTime() {
@@ -170,6 +174,13 @@ final class StoreNode {
         }
 
         void runTask(Runnable task) {
+            if (maxStallMillis > 0 && nanoTime() > stallEndNanos) {
+                stallEndNanos = nanoTime() + city.random.nextLong(Timing.fromMillis(maxStallMillis));
+            }
+            if (nanoTime() < stallEndNanos) {
+                city.events.scheduleAt(stallEndNanos, () -> runTask(task));
+                return;
+            }
             try {
                 if (alive) {
                     task.run();

@@ -61,6 +61,9 @@ public final class StateService implements StateStore {
     /** Periodic copies leave together, and so share their wake-ups, packets and syncs (journal/state-store.md). */
     static final long ROUND_INTERVAL = Timing.fromMillis(1000);
 
+    /** A hypervisor's stalls delay the kernel too, so no timestamp shows them. They shrink no window under this: 2 ms at 2 Gbit/s. */
+    private static final int STALLED_WINDOW_BYTES = 512 << 10;
+
     private final Settings settings;
     private final EventLoop loop;
     private final Executor nodeLoop;
@@ -374,8 +377,11 @@ public final class StateService implements StateStore {
             return;
         }
         tickScheduled = true;
-        loop.schedule(Timing.computeTickDelay(loop.nanoTime()), () -> {
+        long delayNanos = Timing.computeTickDelay(loop.nanoTime());
+        long dueNanos = loop.nanoTime() + delayNanos;
+        loop.schedule(delayNanos, () -> {
             tickScheduled = false;
+            crossSiteScheduler.getWindow().tolerateStalls(waits.recordTimer(dueNanos), STALLED_WINDOW_BYTES);
             List<TaskStates> due = List.copyOf(busyTasks);
             busyTasks.clear();
             due.forEach(TaskStates::tick);

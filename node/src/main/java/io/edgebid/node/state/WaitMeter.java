@@ -17,8 +17,20 @@ final class WaitMeter {
     private final EventLoop loop;
     private final NavigableMap<Long, Long> processorNanosByTime = new TreeMap<>();
 
+    private long stallNanos;
+    private long timerNanos;
+
     WaitMeter(EventLoop loop) {
         this.loop = loop;
+    }
+
+    /** Takes a timer that is running. Returns by how much timers have been late: a peak that halves each second. */
+    long recordTimer(long dueNanos) {
+        long nowNanos = loop.nanoTime();
+        long decayedNanos = (long) (stallNanos / Math.pow(2, Timing.toSeconds(nowNanos - timerNanos)));
+        timerNanos = nowNanos;
+        stallNanos = Math.max(decayedNanos, Math.min(nowNanos - dueNanos, Timing.REPLY_TIMEOUT));
+        return stallNanos;
     }
 
     /** Called on the loop, for the frame that it is handling. */
