@@ -6,6 +6,7 @@ import java.nio.ByteBuffer;
 import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -42,6 +43,14 @@ public final class MemoryDisk implements Disk {
 
     public void setFaultHook(FaultHook faultHook) {
         this.faultHook = faultHook;
+    }
+
+    /** Returns the most unsynced bytes that one sync of a range has covered. */
+    public long getMaxRangeSyncBytes() {
+        return files.values().stream()
+                .mapToLong(inode -> inode.maxRangeSyncBytes)
+                .max()
+                .orElse(0);
     }
 
     /** Returns a fully synced copy without the hook, as a backup would make it. */
@@ -141,6 +150,7 @@ public final class MemoryDisk implements Disk {
     private static final class Inode {
         private final List<Change> undoLog = new ArrayList<>();
         private PagedBytes content;
+        private long maxRangeSyncBytes;
 
         Inode(byte[] content) {
             this.content = new PagedBytes(content);
@@ -172,11 +182,15 @@ public final class MemoryDisk implements Disk {
                 throw new IllegalArgumentException("a range must end by " + content.getSize() + ", got " + end);
             }
             List<Change> kept = new ArrayList<>();
+            BitSet syncedBytes = new BitSet();
             for (Change change : undoLog) {
                 int size = Math.max(change.previousSize(), end);
                 PagedBytes data = change.previousData();
                 int headLength = Math.clamp(offset - change.offset(), 0, data.getSize());
                 int tailStart = Math.clamp(end - change.offset(), 0, data.getSize());
+                if (tailStart > headLength) {
+                    syncedBytes.set(change.offset() + headLength - offset, change.offset() + tailStart - offset);
+                }
                 if (headLength > 0) {
                     kept.add(new Change(size, change.offset(), data.getRange(0, headLength)));
                 }
@@ -187,6 +201,7 @@ public final class MemoryDisk implements Disk {
             }
             undoLog.clear();
             undoLog.addAll(kept);
+            maxRangeSyncBytes = Math.max(maxRangeSyncBytes, syncedBytes.cardinality());
         }
 
         void tearChanges(RandomGenerator random) {

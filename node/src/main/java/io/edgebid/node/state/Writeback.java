@@ -16,8 +16,11 @@ final class Writeback {
     /** 1 MiB, which takes a disk about as long as a sync. */
     private static final int SLICE_SLOT_COUNT = 256;
 
-    /** Where a sync takes longer, slices grow in proportion, so that a slow disk still gets 50 MiB a second. */
-    private static final long SLICE_DURATION = Timing.fromMillis(20);
+    /**
+     * Where a sync takes longer, slices grow in proportion, so that a slow disk still gets 5 MiB a second. On a disk that cannot
+     * write that much, they grow without bound.
+     */
+    private static final long SLICE_DURATION = Timing.REPLY_TIMEOUT;
 
     private final Disk disk;
     private final Disk.File file;
@@ -27,6 +30,9 @@ final class Writeback {
     private final BitSet awaitedSlots = new BitSet();
 
     private final BitSet laterSlots = new BitSet();
+    /** Also has the free ones, which the sync of a range writes all the same. */
+    private final BitSet dirtySlots = new BitSet();
+
     private int laterCount;
     private int sliceSlotCount = SLICE_SLOT_COUNT;
     private boolean syncing;
@@ -47,6 +53,7 @@ final class Writeback {
         for (int slot : slots) {
             laterCount += laterSlots.get(slot) ? 0 : 1;
             laterSlots.set(slot);
+            dirtySlots.set(slot);
         }
         continueSyncs();
     }
@@ -86,10 +93,13 @@ final class Writeback {
     /** The slice ends before any free end of the file, since its last slot is in use. */
     private void syncSlice(BitSet slots) {
         int first = slots.nextSetBit(0);
-        int end = first;
-        for (int slot = first, count = 0; slot >= 0 && count < sliceSlotCount; slot = slots.nextSetBit(end), count++) {
-            end = slot + 1;
+        int last = first;
+        for (int slot = first, count = 0; slot >= 0 && count < sliceSlotCount; count++) {
+            last = slot;
+            slot = dirtySlots.nextSetBit(slot + 1);
         }
+        int end = slots.previousSetBit(last) + 1;
+        dirtySlots.clear(first, end);
         laterCount -= laterSlots.get(first, end).cardinality();
         laterSlots.clear(first, end);
         awaitedSlots.clear(first, end);
