@@ -77,7 +77,52 @@ In the simulated `metro-small`, bids waited behind the stores' 10 ms on two legs
 - The long gaps were of whichever machine starved. A sender's share is its frames divided by (queue - its target), so an error of 2 ms in one base round trip takes most of another's share. Three frames make that a third as steep.
 - A pause of either process looks like a queue, after which the window grew by a quarter in each round trip. It now doubles while the queue is empty, up to a quarter of its peak.
 - Within a site the smallest frame is 32 KiB. The delay there is a busy processor's, and frames of 8 KiB added to its load.
-- **Open:** on saturated hosts, steady waits for a core still shrink the window between sites, and one slow peer shrinks it for all. A window for each path beside the shared one, which would follow the shortest queue of any path, is the next thing to try.
+
+## A slow machine is no full uplink
+
+At full size, states of 1.4 to 15 MB left slow machines at one frame in each round trip, and their tasks were stopped at the deadline. The window shrinks for any delay, but only a queue gets shorter by that.
+
+| The delay | How the store tells it from a queue | By itself |
+|---|---|---|
+| A process waits for a core | Each end subtracts the time since the kernel received the frame, less what its store's thread computed meanwhile, which is a real queue | With the next row, `SlowMachineTransferTest` moves six states of 8 MiB in 2.3 s from machines that run for 10 ms in each 100, with gaps of up to 115 ms |
+| One pause, of any cause | It delays only the frames in flight. A delay counts once a frame that was sent after its first sign has it too | Not measured by itself |
+| A hypervisor stalls the kernel too | The store measures how late its own timers are, and adds that to its target while the window is under 512 KiB | Stalls of 0 to 80 ms at each wake-up, 8 MiB: 54 s became 1.5 at 1 Gbit/s, and 40 became 4.4 at 20 Mbit/s. There the longest queue grew from 33 to 99 ms |
+
+- **We took the first two rows for the whole fix.** The next full-size run lost up to 60% of some hosts to their hypervisor, and 167 offloads took 9 to 43 s, one with 2.2 MB in 30 s. The third row has not run at that size.
+- The round trips within the site would have been free evidence of a slow machine. They end before its next stall, so they would miss most of them (argued only).
+- A window for each path was not built: a slow peer's waits no longer count. A peer that its hypervisor stalls still shrinks the window for all, since its replies do not state its stalls.
+- An offload's deadline now also holds for a window of one frame, since no revision may extend it. A state of 15 MiB names about 80 s at a round trip of 12 ms, which costs nothing unless it is needed.
+- Link emulation on one host counted a frame's delay from its send, which hid a real queue. The state store's connections now use the kernel's arrival time there too.
+
+## The first second of a burst
+
+Several machines quadrupled their windows at once, and bids waited behind the overshoot. The simulated `metro-small`, seeds 1 and 2:
+
+| A working task's window, until it first meets a queue | Wait p99, ms | Gap p99, ms |
+|---|---|---|
+| Quadruples while the queue is empty, and else doubles | 148, 152 | 63, 51 |
+| Doubles | 125 | 56 |
+| Doubles only while the queue is empty | 128, 116 | 46, 42 |
+| **The same, and the first delay counts at once** | 112, 112 | 44, 43 |
+
+A stopped task's window still quadruples. The sources were released as soon in each row.
+
+## Turns at the uplink
+
+A state that changes wholly travels in its gap: 84 ms for 1 MiB at 100 Mbit/s. Each machine stopped one task at a time, so three machines tripled that, and the p99 was 633 ms.
+
+| Option | Verdict |
+|---|---|
+| A machine waits for an empty queue | Argued only: all see it at once |
+| The leader spaces its stops by the declared uplink | Argued only: it knows neither the remainder nor the real rate |
+| **One turn for the site, from its leader's store** (`UplinkTurns`) | Chosen. Only a remainder of over two windows on a full link asks for it |
+
+| 150 such states, stores on virtual time: gap p50; maximum, ms; bytes per byte | 3 machines | 24 machines |
+|---|---|---|
+| Turns | 97; 183; 1.02 | 128; 906; 1.17 |
+| And the copy that finds the link's rate ends once it has | 96; 150; 1.01 | 128; 357; 1.04 |
+
+On real processes the p99 fell from 633 to 171 ms. With 24 machines, each window has been idle for seconds by its next turn, and starts again.
 
 ## Wrong guesses
 

@@ -94,16 +94,68 @@ Two sites of `metro-small`: 19 nodes and 1,143 tasks on 4 cores and one disk, on
 - **An unheard node is upgraded.** In seed 712589, a new leader put a task in the store before it had heard its node without one, and every move was then refused. It now inherits that knowledge.
   The opposite default would send every task that a new leader recovers to the blob route, which has no room for a state over 1 MiB. A site that restarts whole during an upgrade still has nothing to inherit.
 
+## A first state that no ledger names yet
+
+The short run of `trackers` had two causes, and the halved queue target was neither: it is unchanged. A task whose first state had no second copy looked stateless, so it was stopped at once or after 9 s.
+And first copies took turns frame by frame, so all 100 of a machine ended last. A status now has the size of such a state, its move waits for it, and first copies go shortest first.
+We did not measure these apart from [the window's changes](state-congestion.md#a-slow-machine-is-no-full-uplink).
+
+| `trackers --idle-s 8`, 8 cores, single runs | Gap p50; p99, ms | Wait p99, ms | Violations |
+|---|---|---|---|
+| 08013522, tmpfs | 3,620; 9,741 | 1,027 | 88 |
+| After, tmpfs | 30; 119, and 29; 101 under a profiler | 154, 167 | None |
+| After, all 12 nodes on one disk, with the slices below | 35; 119, and 37; 134 | 210, 311 | None |
+
+## States and the log on one disk
+
+A sync of the file `states` gave the disk everything that had arrived, up to hundreds of megabytes, and the log's next sync waited behind it. `Writeback` now syncs ranges of 1 MiB, one at a time.
+In the last two runs above, 11 GiB were written in 16 and 18 s, and the leaders' syncs took 1.2 to 4.6 ms on average until the answers. The earlier code's run on the disk was not repeated beside them.
+
+**Our first slices failed in one of two runs**, with 165 violations: syncs took a second, and leases expired. Slices grew with the sync time, to keep 50 MiB/s for each store, and the disk, which others used too, probably had less than twelve times that.
+A slice also covered any later writes between its slots. The floor is now 5 MiB/s, and a slice counts every unsynced slot in its range. One run has followed that fix.
+
+| Option | Verdict |
+|---|---|
+| Slow the writes down when syncs are slow | Argued only. A slow disk would then delay moves, which need only the page cache |
+| `sync_file_range` | Argued only. It leaves the data in the device's cache, for the log's flush to pay for, and needs a descriptor that the JDK hides |
+| Slices that follow the sync time, as a window does | Argued only. Stores that share a disk would each take the others' slices for its latency, and grow together |
+| **`msync` of 1 MiB, or more if that keeps 5 MiB/s** | Chosen |
+
+**This does not explain `metro-small` on one disk**, where a node commits only about 1.5 MB a second. At 08013522 it had a wait p99 of 233 to 301 ms on tmpfs, and 829 to 1,021 on the disk.
+Its tasks change 41 MB a second, so three copies cost 123 MB a second, whatever the store does. It has not run on one disk since.
+
+## The processor time of an idle task
+
+The two sites above, profiled for 20 s: 0.37 cores in the stores' threads, or 0.32 ms a second for each task. The 425 or so large states send 16 MB a second, and a burst costs 9 ns for each byte sent, so about half follows the bytes.
+The profile is flat: system calls for sockets 14%, for files 6%, copies in the heap 6%, and making up the simulated task's bytes 4%.
+TLS records now share a write, a read is no longer copied whole, chunks are parsed in place, and a frame within a site has 128 KiB. **We did not measure the result.** The profile puts those costs at about a fifth.
+
+## The blob route
+
+A rolling upgrade needs nearly all of it: an upgraded leader must copy, gate, repair and delete blobs for the workers and sites of release 0.5.0. Only `FallbackStates` could go.
+It kept a slow voter's backup whole, which during an upgrade was already not certain.
+
+**Every task would have stayed on that route.** An upgrade restarts each one while the city is mixed, and it entered the store only at its next move, which then had the old gaps. A site's own tasks now switch while they run.
+Our first version did that in a mixed city too, since a new leader takes an unheard site for upgraded. It now waits for 10 s.
+
+## The rows of the target
+
+[The manual](../docs/performance.md#large-states) has the runs. What still stands in their way:
+
+- **`trackers`: 101 to 134 ms against 100.** Its 8 cores were 78 to 86% busy with the 10 GB that the burst and the first copies send. An origin's loop waited for a core for a fifth to a third of the time.
+- **`fast-rewritten`: 133 ms, and 405 before the store tolerated stalls.** An earlier build had 84. In the worse run one machine's window had collapsed on a saturated host, and it held the site's turn meanwhile.
+  A turn has no time limit while its holder renews it.
+- **`congested`: 1.4 and 5.2 bytes for each one moved.** It lasts 24 s, in which 2% a second adds half a state for each copy.
+- **Chats whose prefill takes 8 to 15 s**, four times the row's: two of the first nine were forced, and the longest pause was 16 s. Their deadlines of 9 and 16 s were less than twice their wait, so their reported costs must have been too low. We did not trace why.
+- `StateCrashTest` cuts a store's power at each frame and disk operation of a transfer. `StoredMoveCrashTest` now does so in whole sites, for the source, the winner and a replica of each.
+
 ## What is left
 
-- **Delete the blob route** once release 0.5.0 is no longer a peer: `node/blob` but for reading old files, `CheckpointGate`, `BlobReplicator`, `FallbackStates`, `LostBlobs`, `StateFetches`, and the tests marked `@BlobRoute`.
-  It is also what a state of up to 1 MiB takes when its own node's store is full or frozen, so that needs another answer first.
-- **Tell a wait for a core from a queue.** It is the likely cause of the longest gaps in `trackers` and in `metro`. [The window's entry](state-congestion.md#a-shorter-queue-for-the-state-store) has the next step.
-- **A task whose first large state has no second copy yet gets the deadline of 9 s.** Its status should tell the origin the size of the state that is coming.
-- Pace the first copies of large states by the log's sync time.
-- The machines of a site take their turns independently, so the gaps of states that change wholly grow with their number.
+- **Delete the rest of the blob route** once release 0.5.0 is no longer a peer: `node/blob` but for reading old files, `CheckpointGate`, `BlobReplicator`, `LostBlobs`, `StateFetches`, and the tests marked `@BlobRoute`.
+  Guests must first switch without a move too. It is also what a state of up to 1 MiB takes when its own node's store is full or frozen, so the store needs chunks in memory for that.
+- **The bytes of states that change wholly.** Over a narrow link their burst lasts 15 s, in which each task that is not moving must still copy its whole state to three machines every 3.5 s, or a crash would lose more than 10 s.
+  That alone is 13 bytes written for each one moved. Each guest also sends its whole state back to its origin. The move itself sends 1.01.
 - No test has a real `llama-server` slot, or samples the heap during a move of 512 MiB.
-- The simulator keeps every byte of every copy. `ChunkFormat` can scale states down, as the store's own tests do, but the simulated network and disks do not charge for the nominal size yet.
 - The node's warm-up does not run the store.
 - The copies of a task that runs nowhere are not repaired once its last node has restarted.
 - A winner at the origin fetches from the source, although its own site has nearly all of the state.

@@ -41,6 +41,8 @@ We first blamed the pauses of 3 s on the server's batch size, and were wrong. It
 The last chat of each machine paused for only 0.3 to 0.5 s, which pointed to the next restore: it began as soon as a task was prepared, and the server put that task's first request behind it.
 The simulator could not show this, since its prefills share a machine equally. The wait costs about 0.4 s for each turn, and so this shed three of its nine tasks.
 
+`tools/measure/move-chats` repeats the last row. At 78fffb45, with prefills of 2.2 to 2.9 s, all 16 moved, none forced, and the longest pause was 1.43 s.
+
 ## In the simulator
 
 Seed 1, 120 sites and 3,000 requests, 90 s of idle time, one run each. No run had a violation.
@@ -70,10 +72,11 @@ the stores do not send in the order of the awards, so one of the first can be la
 
 ## What is open
 
-- A shed trusts the declared uplink. On a link that has much less, it is forced at 9 s. The stores measure the real rate, and could report it to their leader.
-
+- **A shed trusts the declared uplink.** On a link that has much less, it is forced at 9 s. A store knows the real rate only while it fills the link, and an origin's own tasks send nothing over it before the shed.
+  A report to the leader would help only a second shed.
+- **A refused task of a shed is not replaced.** The plan ranks the quickest first, so a replacement would cost more and meet the same queues. Only another model's task could gain.
+- **A move for latency is forced at 9 s.** Its task's results are already too late, and waiting would need a new exception in the checker.
 - A submission's context is in its opaque parameters, so its prefill takes no turn and is in no bid.
 - A bid is revised only when its load ends. A hold lasts one round trip, so a shorter queue would seldom arrive in time.
-- A shed's plan is fixed before its bids. A task that is refused as too slow is not replaced by another.
-- A move for latency is still forced at 9 s. A watermark stops one-task commands as fast as its window allows; only drains and returns take turns.
+- A watermark stops the commands that cannot be prepared as fast as its window allows; only drains and returns take turns.
 - The leader does not know that loads on one disk slow each other down. The factor of two has to cover that.
