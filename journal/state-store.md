@@ -128,7 +128,7 @@ Its tasks change 41 MB a second, so three copies cost 123 MB a second, whatever 
 
 The two sites above, profiled for 20 s: 0.37 cores in the stores' threads, or 0.32 ms a second for each task. The 425 or so large states send 16 MB a second, and a burst costs 9 ns for each byte sent, so about half follows the bytes.
 The profile is flat: system calls for sockets 14%, for files 6%, copies in the heap 6%, and making up the simulated task's bytes 4%.
-TLS records now share a write, a read is no longer copied whole, chunks are parsed in place, and a frame within a site has 128 KiB. **We did not measure the result.** The profile puts those costs at about a fifth.
+TLS records now share a write, a read is no longer copied whole, chunks are parsed in place, and a frame within a site has 128 KiB. **We did not measure the result.** By the profile, they can save at most a fifth.
 
 ## The blob route
 
@@ -146,7 +146,7 @@ Our first version did that in a mixed city too, since a new leader takes an unhe
 - **`fast-rewritten`: 133 ms, and 405 before the store tolerated stalls.** An earlier build had 84. In the worse run one machine's window had collapsed on a saturated host, and it held the site's turn meanwhile.
   A turn has no time limit while its holder renews it.
 - **`congested`: 1.4 and 5.2 bytes for each one moved.** It lasts 24 s, in which 2% a second adds half a state for each copy.
-- **Chats whose prefill takes 8 to 15 s**, four times the row's: two of the first nine were forced, and the longest pause was 16 s. Their deadlines of 9 and 16 s were less than twice their wait, so their reported costs must have been too low. We did not trace why.
+- **Chats whose prefill takes 8 to 15 s**, four times the row's: two of the first nine were forced, and the longest pause was 16 s. We infer that their reported costs were too low, and did not trace it.
 - `StateCrashTest` cuts a store's power at each frame and disk operation of a transfer. `StoredMoveCrashTest` now does so in whole sites, for the source, the winner and a replica of each.
 
 ## What is left

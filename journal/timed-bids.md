@@ -59,6 +59,8 @@ Seed 1, 120 sites and 3,000 requests, 90 s of idle time, one run each. No run ha
 The cold city has 50 models and no cache. Six of its offloaded tasks still had gaps of 22 to 82 s. All stopped before 9 s, two even before their offloads, so we infer that making room forced them.
 The later release is the price: a source keeps its capacity for as long as its winner loads. A shed does not pay it, and passes over such tasks instead.
 
+At 78fffb45, the cold city had a gap p99 of 35 ms (maximum 85 s), 6 forced cutovers and a share of 98.9%. The full one had 40 ms, none forced and 95.2%. Their times to ready had a p99 of 85 and 25 s; we did not keep the source release.
+
 On `metro-small`, the last task was ready after 3.7 s, against 4.1 at 287f2f80, and the source release p99 was 2.6 s against 3.0. That is little, and the two builds also differ in their voters.
 The chats now use every machine of a site that has room. The busiest got 63,000 tokens, which is 4 s at its rate. Sites still differ by a factor of two, since a site is avoided only from a queue of 2 s.
 
