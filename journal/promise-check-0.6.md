@@ -95,14 +95,56 @@ A second model added `dark_origin`, `cut_origin`, `failing_witnesses`, `task_lea
 The review of tests found three gaps, all closed: a passing case of `FailureDetectorTest` had become an expected failure, no test ran the failover seeds, and a failover in `OutageTest` got no retry.
 The exception that lets a one-task command answer `preparing` behind two other launches applied to 12 of 70 moves in one session, so single moves are still checked.
 
+## Lease extensions, six voters and the network thread
+
+A third model, which wrote none of the code, read the changes since 08013522 and ran sites of six voters on 8 cores of a shared host. Each row ran once, with `--processes-per-site 6`.
+All but the first had `--jvm-option=-XX:ActiveProcessorCount=3`: the nodes of `cluster up` otherwise have no network thread. Some tasks now have a small state that changes in part, so that logs hold changed blocks.
+
+| Commit | `live` with | Nodes | Calls | Faults, at a time | Result |
+|---|---|---|---|---|---|
+| fe60296e | `--executor process --faults all --rate 20 --seed 11` | 18 | 3,195 | 21, 3 | **Failed on saturated cores:** 19 calls without a definite answer, a site that was ready after 26 s, and `api.duration_not_carried`. Four more rules failed; the examples that were read followed from `unknown` answers and aborted preparations. A crash lost at most 4.7 s |
+| c16e853e | `--workload flood --faults all --rate 40 --seed 12` | 18 | 51,779 | 19, 3 | **Failed on saturated cores:** 525 late answers, of up to 2.8 s, and 329 without a definite outcome |
+| 8a46422e | `--executor process --faults all --rate 15 --seed 11` | 12 | 2,352 | 10, 1 | Passed. Longest wait 1,163 ms, restarts within 3.8 s, at most 3.3 s of work lost |
+| 11ae6e6d | `--executor server --faults shutdown --rate 20 --seed 13` | 12 | 2,094 | 4, 1 | Passed. Longest wait 908 ms, no work lost |
+
+No run had an overlap, an overcommit, or a lost task or state. In the first two, up to 12 restarted nodes warmed up at once, and a restart took up to 26 s instead of 6.
+Saturation is inferred from that and, in the first, from the leaders' warnings. There, one site's leadership passed on twice within 1.5 s, between equally slow nodes.
+
+**Reading found what the runs could not.** Three older rules assumed that a worker with a lease exchanges reports and commands, and an extension (6856e7ad) keeps a lease without either.
+Each case repeated in the simulator, and passed when the extensions' frames were dropped. Random runs have no fault point at those frames.
+
+| | Sequence | Effect | Fixed in | Test |
+|---|---|---|---|---|
+| 8 | After 3 s without a command a worker forgot their order, and then applied a late start | A task that had moved ran twice | 873365eb | `LeaseExtensionTest` |
+| 9 | A forced recovery waited one lease for a worker whose reports were lost | The forgotten execution ran on beside the new one | 873365eb | `LeaseExtensionTest` |
+| 10 | A worker whose reports were lost worked on, and then crashed | 11.5 s of work lost, without a `checkpoint_error` | 8a46422e | `ExtendedLeaseStateTest` |
+
+**The two damages that were missed:**
+
+- `policy.admission_priority`: the damage needed an announced submission at the first site. It now damages every site, and is detected.
+- `events.execution_without_start`: **open, and the checker's fault.** Any fault at the origin or the host from 8 s before a start, or any partition, excuses a missing `started` event. That turned 3 and 6 damaged tasks of two sessions into notes, and left no violation. Next: excuse only a fault that hits the execution's machine, quorum or link.
+
+**Changed tests** check their cases as strictly as before, except these:
+
+| Where | Change |
+|---|---|
+| `SlowDiskCheckpointTest` | Three tests went with the fallback states of the blob route. One has no successor: that a slow voter's backup has the states of tasks at another site |
+| `OverloadedLeaderTest` | A lease outlasts 5 s without commands, not 8, by the fix of finding 10 |
+| `SecuredCityTest` | Exactly four alert selectors, those of site failover, may lack a series in its two sites. `SiteMetricsTest` has their names and labels |
+| `RadiusTest` | The lower bound on the common radius went with its rule |
+| `AnswerCheck`, `ContinuityCheck` | New exception: a failover task's answer and lease are not judged while its origin lacks two witnesses, or for 15 s afterwards. It also excuses a lease's end at another host, which the new `FailoverCheck` judges only for a single fault |
+| `FailoverClients` | New rule that a retry gets the first answer, with the documented exception of a lost winner |
+| `failover_cases.py` | New exception: the pause of a whole site adds to the 10 s of lost work, as a cut does |
+
+This round did not cover the state store's changes after 11ae6e6d, a flood on cores that suffice, six voters with witnesses on such cores, a leader slow enough to extend leases on real processes, site failover, upgrades, narrow uplinks, or the production JVM profile.
+
 ## Not checked
 
 - `large_states` has never run. `power_cut` ran twice after e0f2878b, which addresses finding 4. In the first run two restarted nodes crashed, since two threads of the laboratory's link emulator shared one map.
   The second, with that fixed, passed.
-- Sites of six voters, and so deferred followers, under random faults with the state store. Begin with `X --sites 3 --processes-per-site 7 --rate 25`, and `--faults shutdown` on a quiet host.
 - That the failover cases detect a broken protocol: they have no damages or mutations yet.
 - The gateway under more than two faults.
 - Real power loss. SIGKILL keeps the page cache, so only the simulator tests the overlapping syncs of the log and the store.
 - States over 3 MiB, a full store, and narrow uplinks, on real processes.
 - The gateway's TCP addresses and tunnels, images, cgroups and logs.
-- The workloads `flood`, `surge`, `policy`, `fleet` and `failing`, and the older `statuses` cases, on this release.
+- The workloads `surge`, `policy`, `fleet` and `failing`, and the older `statuses` cases, on this release.
