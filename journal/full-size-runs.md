@@ -193,3 +193,8 @@ The report of `metro-faults`, with its 7,113 violations, opened in Chromium in 1
 
 Do a host for each leader, and the fixes that those runs led to, bring `metro` and `metro-faults` nearer to their targets? The size is the same.
 `metro-faults` runs with C1, to tell the cost of its restarts from that of C2, and with the dashboard open in a browser. `metro` runs with a tuned node's C2.
+
+## Question for several hosts: twice and four times the burst
+
+What breaks first when the busiest origin's requests come two and four times as fast? Three slices of 24 hosts run side by side, with `--speed` 1, 2 and 4 and C1.
+Beside them, `metro-small` and `metro-small-faults` show what the same build does with a sixth of the processes on each host.
