@@ -194,7 +194,40 @@ The report of `metro-faults`, with its 7,113 violations, opened in Chromium in 1
 Do a host for each leader, and the fixes that those runs led to, bring `metro` and `metro-faults` nearer to their targets? The size is the same.
 `metro-faults` runs with C1, to tell the cost of its restarts from that of C2, and with the dashboard open in a browser. `metro` runs with a tuned node's C2.
 
+[The tables](where-the-time-goes.md#the-nearly-final-code-at-full-size) have the figures. **`metro` was worse than the third run**, on hosts that lost a median of 9% and up to 75%. We cannot tell the code's part in that from the hosts'.
+
+- **`metro-faults` improved**, from 73.6 to 94.8% placed, with no `unknown` and no lost lease. The JVM, the layout, the code and the hosts all differ.
+- **The six restarted sites started their tasks after 8.3 to 11 s**, and the checker allows 10. Their groups had formed after 5 to 7 s, and the first start followed about 3 s later.
+- The slowest source was released after 16 and 19 s instead of 43, with the store's tolerance of stalls.
+- **All 653 lost leases were on the one host that lost 75%.** Its machines still won tasks. One that moved there for its latency limit was stopped after 9 s, and started 32 s later.
+- The dashboard followed `metro-faults` in Chromium, with no task of over 87 ms and at most 14 MB of heap. Its server used half a core and 230 MB. Its placements matched the report's, and it showed the six dead sites.
+  While it read the preload's events, it showed up to 76 healthy sites as unreachable. We did not open its dialogs at that size.
+- Faults were applied 300 to 820 ms late, although the connections were open. The driver's send lag was 40 ms at p99 in that run. We did not trace either.
+
 ## Question for several hosts: twice and four times the burst
 
 What breaks first when the busiest origin's requests come two and four times as fast? Three slices of 24 hosts run side by side, with `--speed` 1, 2 and 4 and C1.
 Beside them, `metro-small` and `metro-small-faults` show what the same build does with a sixth of the processes on each host.
+
+| One run each | Placed | Wait p50; p99, ms | Gap p99 | Notes |
+|---|---|---|---|---|
+| The slice at four times the rate | 92.4% | 397; 1,093 | 1,768 | No violation, and no refusal for time. All 508 refusals were `no_site_within_limit`. 08013522 placed 86.4% at a quarter of this rate |
+| `metro-small` | 100% | 118; 233 | 114 | 14 of the 20 slowest had an origin on a slow disk |
+| `metro-small-faults` | 97.4% | 148; 561 | 432 | No violation. Ready again after 8.5 s at p99. 08013522 had 100% and 497 ms on other hosts; we did not trace the 53 refusals for room |
+
+At 2,700 requests a second on average, nothing broke. The leader's loop is the limit there: it computed or sent for 65% of the time, and was busy during 60 of the 68 slowest answers.
+We gave the hosts back before the other two slices had their reports, at the limit that we had set for their cost. The 1,200-site shape `wide` did not fit the simulator's heap of 14 GB even at its normal size, so its burst was not doubled.
+
+## What stands in the way now
+
+This replaces [the earlier list](#what-stands-in-the-way-and-the-next-steps).
+
+| Obstacle | Measurement | Next step |
+|---|---|---|
+| **Starved leaders keep leading** | Two of them had all 701 `unknown` answers. One waited for a core for 77% of its worst time | Hand over on the run queue's delay, also when busy, to the follower with the least of it |
+| **The path itself** | In the burst's first second, no origin's median was under 110 ms, with 3 ms added to each round trip, within sites too | Fewer hops in sequence. A p99 of 150 leaves 40 ms for all queues |
+| **Slow machines keep winning tasks** | 653 leases on one host | Stop bidding with a machine whose leases lapse or whose timers are late |
+| **A failover in a burst** | The median wait was 1,145 ms in that second, and over 400 for the next four | Trace the successor's window, and the client's 508 refusals |
+| **The hosts** | Half to three quarters of them lost 10% or more, at about a third of their cores in use | Hosts with dedicated cores, or old and new alternately on the same hosts |
+
+`stadium` and `herding` did not run on separate hosts, and `metro` ran once on this code instead of three times.

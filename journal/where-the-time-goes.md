@@ -354,6 +354,56 @@ One run each, on 120 hosts of 8 cores, with the changes of 09814f64. The method 
 
 **The last were on slow machines.** Three origins had all of the 300 slowest answers, and their leaders waited for a core for 55 to 69% of that time. The last to be ready were large states from such hosts.
 
+## The nearly final code at full size
+
+One run each of 39786450 with the changes of 8a46422e, 3cca9450 and 4bf2ae54, on 120 fresh hosts with one first leader on nearly each. [The manual](../docs/performance.md#a-city-with-state-at-full-size) has the violations.
+
+| | `metro`, C2 | Limit | `metro-faults`, C1 | Limit |
+|---|---|---|---|---|
+| Stolen in the burst: the median host; hosts at 10% or more | 9%; 58 | | 15%; 84 | |
+| Placed | 93.8% | | 94.8% | |
+| `unknown`; never sent | 701; 0 | | 0; 508 | |
+| Wait p50; p99, ms | 226; 1,981 | 84 | 229; 1,416 | 88 |
+| Service gap p50; p99 | 74; 1,316 | 25 | 77; 327 | 32 |
+| All answered | 11,202 | 10,004 | 11,054 | 10,022 |
+| All sources released | 22,847 | 9,970 | 21,146 | 9,997 |
+
+| Phase, ms | Since its request: p50 | p99 | Since the first request: half finished | 90% | Last |
+|---|---|---|---|---|---|
+| `metro`: winner's hold | 47 | 587 | 9,439 | 9,895 | 10,246 |
+| Winner's commit | 145 | 912 | 9,615 | 9,988 | 10,477 |
+| Answered | 226 | 1,981 | 9,998 | 10,530 | 11,202 |
+| Source stopped | 316 | 6,774 | 10,152 | 12,711 | 22,632 |
+| Ready | 281 | 6,170 | 9,574 | 12,419 | 43,913 |
+| `metro-faults`: winner's hold | 55 | 693 | 9,461 | 9,907 | 10,303 |
+| Winner's commit | 148 | 1,093 | 9,676 | 10,283 | 33,050 |
+| Answered | 229 | 1,416 | 10,090 | 10,494 | 11,054 |
+| Source stopped | 296 | 7,192 | 10,690 | 13,411 | 20,968 |
+| Ready | 260 | 5,731 | 9,325 | 12,467 | 21,063 |
+
+| Until 90% were answered, % of the time | Event loop: computing | Sending | Waiting for a core | GC pause | Idle | Disk busy | Compiler |
+|---|---|---|---|---|---|---|---|
+| `metro`: top origin's leader | 28 | 8.6 | 33 | 1.8 | 29 | 68 | 37 |
+| 19 origins' leaders | 27 | 6.1 | 21 | 0.4 | 45 | 19 | 16 |
+| 94 winners' leaders | 8.6 | 2.5 | 8.7 | 0.1 | 80 | 11 | 3.9 |
+| 606 followers | 3.4 | 0.8 | 4.6 | 0.1 | 91 | 8.7 | 2.8 |
+| 2,173 other machines | 0.7 | 0.6 | 2.1 | 0.3 | 96 | 1.6 | 1.0 |
+| `metro-faults`: top origin's leader | 42 | 6.5 | 16 | 0.0 | 35 | 73 | 1.3 |
+| 20 origins' leaders | 32 | 5.9 | 17 | 0.2 | 45 | 36 | 3.2 |
+
+**In `metro` the last were on slow machines.** Two origins had all of the 300 slowest answers. Their leaders waited for a core for 77 and 43% of that time, and compiled meanwhile.
+In `metro-faults`, all of the 300 had met a fault. The waits of `metro` follow the hypervisor:
+
+| Stolen from the origin's or the winner's first leader, whichever lost more | Placed requests | Wait p50, ms | p90 | p99 |
+|---|---|---|---|---|
+| Under 2% | 416 | 141 | 201 | 378 |
+| 2 to 5% | 1,468 | 156 | 258 | 608 |
+| 5 to 10% | 2,957 | 180 | 346 | 938 |
+| 10 to 25% | 16,484 | 222 | 511 | 1,074 |
+| More | 6,827 | 275 | 803 | 1,579 |
+
+The first row also misses the target, although its followers and other bidders may have been on slow hosts. So better hosts alone may not reach it.
+
 ## How `bench` measures
 
 | Option | Outcome |
