@@ -201,10 +201,19 @@ class SecuredCityTest {
             prometheus.waitForResult("ALERTS{alertname='EdgebidFaultToleranceLost', site='b'}");
             assertThat(prometheus.runQuery("ALERTS{alertstate='firing', site='a'}"))
                     .isEmpty();
-            assertThat(Prometheus.listRuleSelectors())
-                    .isNotEmpty()
-                    .allSatisfy(selector ->
-                            assertThat(prometheus.runQuery(selector)).isNotEmpty());
+            List<String> selectorsWithoutSeries = new ArrayList<>();
+            for (String selector : Prometheus.listRuleSelectors()) {
+                if (prometheus.runQuery(selector).isEmpty()) {
+                    selectorsWithoutSeries.add(selector);
+                }
+            }
+            // Site failover needs four sites. SiteMetricsTest expects a series for each of these.
+            assertThat(selectorsWithoutSeries)
+                    .containsExactlyInAnyOrder(
+                            "edgebid_site_acting_origin{role=\"witness\"}",
+                            "edgebid_site_acting_origin",
+                            "edgebid_site_failover_witnesses",
+                            "edgebid_site_failover_pending_tasks");
         }
     }
 
