@@ -44,10 +44,13 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.SetSystemProperty;
 
 /** Compares openapi.json with the routes, the records and the responses of two real nodes in this process. */
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
 @Timeout(120)
+// Otherwise start() returns seconds after the node began to serve, when it no longer waits for site b.
+@SetSystemProperty(key = NodeServer.WARM_UP_FIRST_PROPERTY, value = "true")
 class OpenApiTest {
     private static final String DOCUMENT_LOCATION = "classpath:io/edgebid/node/http/openapi.json";
     private static final String TASK = """
