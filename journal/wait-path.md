@@ -96,6 +96,7 @@ The margin was three times the mean delay in that row, and six gave 175 ms. It i
 
 The next run at full size still refused 752 such tasks, from its first second on. Their sites had medians of 18.6 to 19.6 ms, but the second slowest of 16 probes was over 20, from the noise of idle hosts.
 A history of 64 samples bounds the median at its third quartile instead. With heavy-tailed jitter, three seeds placed 99.2, 98.9 and 98.5% with it, and 98.9, 97.7 and 99.1% without: a likely gain, but within that noise.
+We removed it again: it placed an offload just after a link had been over the limit for 5 s, which `RegressionTest.slowSamplesDoNotKeepTaskPending` forbids.
 
 | Also tried | Result |
 |---|---|

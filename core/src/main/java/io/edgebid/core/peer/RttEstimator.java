@@ -21,8 +21,8 @@ public final class RttEstimator {
     /** A window that is still wide after this many samples shows real jitter, not start-up noise. */
     private static final int SETTLED_SAMPLE_COUNT = 40;
 
-    /** Bounds the history, and the samples that can verify a bid. */
-    private static final int MAX_RECENT_COUNT = 64;
+    /** Bounds the samples that can verify a bid. */
+    private static final int MAX_RECENT_COUNT = 32;
     /** Samples of a steady link differ by this much through scheduling alone. */
     public static final long NOISE = Timing.fromMillis(2);
 
@@ -35,9 +35,6 @@ public final class RttEstimator {
     private record Sample(long startNanos, long rttNanos) {}
 
     private final Deque<Long> window = new ArrayDeque<>();
-    /** The window and the samples before it, since the link last changed. */
-    private final Deque<Long> history = new ArrayDeque<>();
-
     private final List<Long> outliers = new ArrayList<>();
     /** Suffix minima of the samples: each is lower than all that follow it. */
     private final Deque<Sample> recent = new ArrayDeque<>();
@@ -55,10 +52,7 @@ public final class RttEstimator {
     private long lowerBound;
     private long probeMedian;
     private long recoveryNanos = Timing.NEVER;
-    /** By the window alone, so it also shows the width of the jitter. */
     private long upperBound = Long.MAX_VALUE;
-
-    private long historyBound = Long.MAX_VALUE;
 
     /** Makes this the estimate of a link that another site has measured, or of one within a process. */
     public void pinRtt(long rttNanos) {
@@ -102,8 +96,7 @@ public final class RttEstimator {
 
     /** Returns a value that the mean is very unlikely to exceed; {@code Long.MAX_VALUE} until the link is measured. */
     public long getUpperBoundNanos() {
-        // The window's median follows a small change of the link sooner than the history does.
-        return Math.min(upperBound, Math.max(median, historyBound));
+        return upperBound;
     }
 
     /**
@@ -111,7 +104,7 @@ public final class RttEstimator {
      * {@code sinceNanos}. The second test catches a link that changed too recently for the window to show it.
      */
     public boolean isVerifiedWithin(long limitNanos, long sinceNanos) {
-        if (getUpperBoundNanos() > limitNanos) {
+        if (upperBound > limitNanos) {
             return false;
         }
         for (Sample sample : recent) {
@@ -127,7 +120,7 @@ public final class RttEstimator {
 
     /** Returns whether the link is within {@code limitNanos}, but by so little that jitter can fail {@link #isVerifiedWithin}. */
     public boolean isBorderline(long limitNanos) {
-        return getUpperBoundNanos() <= limitNanos && limitNanos - upperBound < 2 * (upperBound - median);
+        return upperBound <= limitNanos && limitNanos - upperBound < 2 * (upperBound - median);
     }
 
     /** Returns whether more samples are unlikely to lower the upper bound by much. */
@@ -194,7 +187,7 @@ public final class RttEstimator {
         }
         outliers.clear();
         if (isMeasured() && rttNanos < median - tolerance) {
-            restartHistory();
+            sampleCount = 0;
         }
         boolean skipped = queued && startNanos - windowSampleNanos < Timing.LINK_TIMEOUT && hasConverged();
         if (probe && !skipped) {
@@ -248,33 +241,13 @@ public final class RttEstimator {
     private void addOutlier(long rttNanos) {
         outliers.add(rttNanos);
         if (outliers.size() == WINDOW_SIZE) {
-            restartHistory();
+            sampleCount = 0;
             outliers.forEach(this::addToWindow);
             outliers.clear();
         }
     }
 
-    private void restartHistory() {
-        sampleCount = 0;
-        history.clear();
-        historyBound = Long.MAX_VALUE;
-    }
-
-    /**
-     * On busy processors, the slowest tenth of the samples is milliseconds above the mean, and a window cannot do without it.
-     * More samples bound the median at a lower quantile: here, four standard deviations of its rank above the middle.
-     */
-    private void addToHistory(long rttNanos) {
-        if (history.size() == MAX_RECENT_COUNT) {
-            history.removeFirst();
-        }
-        history.addLast(rttNanos);
-        int index = history.size() / 2 + (int) (2 * Math.sqrt(history.size()));
-        historyBound = index < history.size() ? sortSamples(history)[index] : Long.MAX_VALUE;
-    }
-
     private void addToWindow(long rttNanos) {
-        addToHistory(rttNanos);
         if (isMeasured()) {
             window.removeFirst();
         }
