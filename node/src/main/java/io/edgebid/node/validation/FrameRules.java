@@ -31,6 +31,7 @@ import io.edgebid.core.proto.MoveCause;
 import io.edgebid.core.proto.Outcome;
 import io.edgebid.core.proto.PlacementPhase;
 import io.edgebid.core.proto.RefusalReason;
+import io.edgebid.core.proto.RequestClass;
 import io.edgebid.core.proto.StateRefusal;
 import io.edgebid.core.proto.StopReason;
 import io.edgebid.core.proto.TaskKind;
@@ -228,6 +229,7 @@ final class FrameRules {
             entry(".events", FRAME_BOUNDED),
             entry(".excluded_slots", FRAME_BOUNDED),
             entry(".executions", FRAME_BOUNDED),
+            entry(".failover_tables", FRAME_BOUNDED),
             entry(".forget_execution_ids", FRAME_BOUNDED),
             entry(".holds", FRAME_BOUNDED),
             entry(".lines", FRAME_BOUNDED),
@@ -271,6 +273,7 @@ final class FrameRules {
             TaskState.getDescriptor(),
             Outcome.getDescriptor(),
             PlacementPhase.getDescriptor(),
+            RequestClass.getDescriptor(),
             ExecutionPhase.getDescriptor(),
             EventKind.getDescriptor());
 
