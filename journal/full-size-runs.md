@@ -231,3 +231,14 @@ This replaces [the earlier list](#what-stands-in-the-way-and-the-next-steps).
 | **The hosts** | Half to three quarters of them lost 10% or more, at about a third of their cores in use | Hosts with dedicated cores, or old and new alternately on the same hosts |
 
 `stadium` and `herding` did not run on separate hosts, and `metro` ran once on this code instead of three times.
+
+## Did the code get slower?
+
+The last full-size runs cannot tell, since their hosts lost more to their hypervisor. `metro-small`, with 128 processes and tmpfs on one host of 32 cores, shows no change in three alternated pairs.
+Every run placed 100% without a violation, and origins' leaders waited for a core for 29 to 38% of the time. The slowest run lost 11% to its hypervisor, and the others at most 3%.
+
+| ms | 08013522 | 45336bc8 |
+|---|---|---|
+| Wait p50 | 137; 123; 125 | 124; 159; 131 |
+| Wait p99 | 285; 310; 265 | 296; 662; 257 |
+| Gap p99 | 134; 133; 107 | 126; 328; 109 |

@@ -86,3 +86,15 @@ An earlier run with 300 streams lost two replies. Nodes on one host share a rang
 
 - System calls take 61% of the processor time, and each token needs a write of its own. nginx, which does little else, needs 30 µs for a token, and the gateway 32 µs.
 - The first wave of moves raises the p99 to 11 ms or more. The compiler then takes 8% of the processor time, for code that had not run before. A later wave was not measured.
+
+## 3,000 moves, after overloaded leaders keep their leases
+
+45336bc8, on a host of 32 cores that ran nothing else, with 10,000 streams at 10 tokens a second. Every run placed and continued all 3,000, closed no connection and sent no token out of sequence.
+
+| Run | Streams that were silent for the last second | Pause p50; p99; maximum, ms |
+|---|---|---|
+| 1 | 0 | 1,634; 5,551; 6,651 |
+| 2 | **316, so it failed** | 1,626; 6,935; 7,855 |
+| 3 | 0 | 1,876; 5,023; 6,799 |
+
+The stall of all streams did not recur, which three runs cannot exclude. We did not trace the second run.

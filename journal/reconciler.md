@@ -176,3 +176,13 @@ These changes would shrink the code, each at a price:
 
 Two things are still outside the design. A move within a site shares only `Precopy`, since a host must drain a guest whose origin is down, and so cannot use that origin's row.
 And the codecs still compare three texts, which are all that a peer of 0.5.0 sends: a lost machine, a move within a site, and an unobserved task.
+
+## An offload's processor time at 45336bc8
+
+`measure-offload-cpu`, with 9 processes on 4 cores, in three alternated pairs. The leader still pays a fifth more than in 0.5.0.
+
+| Microseconds for each offload | 0.5.0 | 45336bc8 |
+|---|---|---|
+| All nodes | 1,658; 1,408; 1,515 | 1,678; 1,672; 1,531 |
+| The origin's leader | 488; 421; 449 | 549; 539; 506 |
+| Its event loop | 327; 286; 316 | 395; 377; 366 |
