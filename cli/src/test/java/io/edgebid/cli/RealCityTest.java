@@ -88,6 +88,17 @@ class RealCityTest {
     }
 
     @Test
+    void chatDemoRejectsAPortInUseBeforeItStartsNodes() throws Exception {
+        try (ServerSocket listener = new ServerSocket(0, 1, InetAddress.ofLiteral("127.0.0.1"))) {
+            String address = "127.0.0.1:" + listener.getLocalPort();
+            assertThat(commands.runCommand(1, "demo --chat " + address + " --exit --output run"))
+                    .contains("cannot listen at " + address);
+        }
+
+        assertThat(directory.resolve("run")).doesNotExist();
+    }
+
+    @Test
     void survivesALeaderKilledMidBurstAndRestartsADeadMachinesTasks() throws Exception {
         List<WorkloadEvent> events = createBurst();
         events.add(new WorkloadEvent.Kill(500.0, "a", LEADER));

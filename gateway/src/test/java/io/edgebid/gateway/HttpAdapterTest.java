@@ -44,6 +44,9 @@ class HttpAdapterTest {
                 calls.add((method + " " + exchange.getRequestURI() + " "
                                 + new String(exchange.getRequestBody().readAllBytes(), UTF_8))
                         .strip());
+                if (exchange.getRequestURI().getPath().startsWith("/crash/")) {
+                    throw new IOException("closes the connection without a response");
+                }
                 sendJson(exchange, nextStatuses.isEmpty() ? 200 : nextStatuses.remove(), Map.of("after", method));
             }
         };
@@ -91,6 +94,17 @@ class HttpAdapterTest {
 
         assertThat(takeReport()).isEqualTo("edgebid:stopped 7");
         assertThat(calls).hasSize(2);
+    }
+
+    @Test
+    void startWithoutAResponsePointsToTheServersOutput() throws Exception {
+        AdapterFixture adapter = startAdapter(START_AND_STOP.replaceFirst("/streams/", "/crash/"));
+
+        adapter.sendInstruction("start", 7, "", "");
+
+        assertThat(takeReport()).contains("failed 7", "sent no complete HTTP response", "edgebid logs");
+        adapter.sendInstruction("stop", 7, null, null);
+        assertThat(takeReport()).isEqualTo("edgebid:stopped 7");
     }
 
     @Test

@@ -19,6 +19,7 @@ import io.edgebid.core.model.Site;
 import io.edgebid.dashboard.Dashboard;
 import io.edgebid.gateway.GatewayConfig;
 import io.edgebid.gateway.GatewayServer;
+import io.edgebid.gateway.routing.Endpoints;
 import io.edgebid.lab.bench.OutputDirectory;
 import io.edgebid.lab.cluster.Cluster;
 import io.edgebid.lab.cluster.ClusterLauncher;
@@ -31,6 +32,9 @@ import io.edgebid.node.config.SecretFiles;
 import java.io.File;
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.net.SocketException;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -81,6 +85,7 @@ final class ChatDemo {
     /** Returns the exit code: after one reply if {@code exit}, and otherwise once the city has stopped. */
     int runDemo(ClusterLauncher launcher, OutputDirectory directory, String listen, int dashboardPort, boolean exit)
             throws IOException, InterruptedException {
+        checkAddressIsFree(listen);
         text.println("Two sites, 20 ms apart, each run an OpenAI-compatible server whose model only counts.");
         text.println("harbor sheds each conversation 2 s after it has arrived, and takes it back 3 s later.");
         directory.prepare();
@@ -112,6 +117,19 @@ final class ChatDemo {
             } finally {
                 shedTimer.shutdownNow();
             }
+        }
+    }
+
+    /** The gateway binds only after the nodes have started, which takes tens of seconds. */
+    private static void checkAddressIsFree(String listen) throws IOException {
+        URI address = Endpoints.parseAddress("--chat", listen);
+        try (ServerSocket socket = new ServerSocket()) {
+            socket.bind(new InetSocketAddress(address.getHost(), address.getPort()));
+        } catch (SocketException e) {
+            throw new IOException(
+                    "cannot listen at %s: %s; choose another address with --chat=HOST:PORT"
+                            .formatted(listen, e.getMessage()),
+                    e);
         }
     }
 

@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNullElse;
 import io.edgebid.api.HttpCalls;
 import java.io.IOException;
 import java.io.InputStream;
+import java.net.ConnectException;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -198,7 +199,9 @@ final class HttpAdapter implements Adapter {
                         + response.body().substring(0, Math.min(response.body().length(), MAX_QUOTED_LENGTH));
             } catch (IOException e) {
                 present = true;
-                failure = e.toString();
+                failure = e instanceof ConnectException
+                        ? "the server refused the connection to port " + port
+                        : "the server sent no complete HTTP response; see its output in 'edgebid logs'";
             }
             running = false;
             reports.sendReport("failed", id, "the call for " + name + " failed: " + failure);

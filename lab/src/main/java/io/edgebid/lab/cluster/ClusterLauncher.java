@@ -141,7 +141,7 @@ public final class ClusterLauncher {
         HostJvms jvms = new HostJvms(directory, city, voterJvm, workerJvm);
         jvms.writeOptionsFiles();
 
-        progress.accept("starting " + processCount + " nodes");
+        progress.accept("starting " + processCount + " nodes, each of which warms up its JVM before it is live");
         Cluster cluster = new Cluster(directory, jvms, newSessions);
         try {
             List<ClusterManifest.Node> entries = new ArrayList<>();

@@ -1,2 +1,2 @@
-/** One log per site, replicated with Raft among three of its nodes. */
+/** One log per site, replicated with Raft among its voters. */
 package io.edgebid.node.replication;
