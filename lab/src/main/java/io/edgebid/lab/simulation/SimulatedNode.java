@@ -30,7 +30,9 @@ import io.edgebid.node.runtime.NodeSettings;
 import io.edgebid.node.runtime.NodeStatus;
 import io.edgebid.node.state.ChunkFormat;
 import io.edgebid.node.state.StatePlatform;
+import io.edgebid.node.state.StateService;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -40,6 +42,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 
 /** One node: a disk that lasts, and the successive processes that run the production {@link Node} on it. */
 public final class SimulatedNode {
@@ -215,6 +218,29 @@ public final class SimulatedNode {
     /** Saves the disk for a restart with {@link DiskState#STALE}. */
     public void backUpDisk() {
         backup = disk.copyFiles();
+    }
+
+    /** Saves the log, and then the site's states, as {@code site backup} does. {@code onSaved} gets the number of missing states. */
+    public void backUpRunningNode(LongConsumer onSaved) {
+        backUpDisk();
+        Node node = process.node;
+        process.loop.execute(() -> node.collectStates(pinned -> {
+            backUpFile(StateService.BACKUP_INDEX_NAME, StateService.INDEX_NAME);
+            backUpFile(StateService.CHUNK_FILE_NAME, StateService.CHUNK_FILE_NAME);
+            pinned.unpin().run();
+            onSaved.accept(pinned.missingCount());
+        }));
+    }
+
+    private void backUpFile(String sourceName, String targetName) {
+        try (Disk.File source = disk.copyFiles().openFile(sourceName);
+                Disk.File target = backup.openFile(targetName)) {
+            target.truncate(0);
+            target.write(0, source.readAll());
+            target.sync();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     /** Starts a new process on the saved disk, as after an operator's restore. */

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.edgebid.core.model.NodeId;
 import io.edgebid.core.model.Timing;
 import io.edgebid.core.proto.BlobReport;
+import io.edgebid.core.proto.ClientRequest;
 import io.edgebid.core.proto.EventKind;
 import io.edgebid.core.proto.Frame;
 import io.edgebid.core.proto.StoreBlobResult;
@@ -180,6 +181,36 @@ class SlowDiskCheckpointTest extends AbstractCheckpointTest {
         assertCompleteRestore(slow, taskIds);
     }
 
+    /** The removal, an optional step of a restore, makes the host drop its own copies. */
+    @Test
+    void backupOfARunningVoterWithASlowDiskHasTheStatesOfTasksAtAnotherSite() throws IOException {
+        startCity(CityFixture.builder().addSite(ORIGIN, 3, 12).addSite(HOST, 3, 12));
+        SimulatedNode slow = findFollower();
+        List<String> taskIds = submitTasks(12, slow);
+        taskIds.forEach(id -> city.offloadTask(ORIGIN, id));
+        city.advanceMillis(12_000);
+        taskIds.forEach(id -> assertThat(city.listRunningSites(id)).containsExactly(HOST));
+        city.delaySyncs(slow, 1500);
+        city.advanceMillis(30_000);
+        long oldestNanos = city.getSimulation().getEvents().getNowNanos() - Timing.fromMillis(10_000);
+        List<Long> missingCounts = new ArrayList<>();
+        slow.backUpRunningNode(missingCounts::add);
+        city.runUntil(() -> !missingCounts.isEmpty(), 30_000);
+        city.listNodes(ORIGIN).forEach(SimulatedNode::cutPower);
+        city.advanceMillis(8000);
+        city.callSite(HOST, ClientRequest.newBuilder().setRemoveSiteId(ORIGIN));
+        city.advanceMillis(10_000);
+
+        assertRestoredStates(slow, taskIds, 3);
+
+        assertThat(missingCounts).containsExactly(0L);
+        for (String id : taskIds) {
+            List<RecordedExecution> executions = states.listExecutions(id);
+            assertThat(readResultCount(executions.get(2).getInitialState()))
+                    .isGreaterThanOrEqualTo(readResultCount(executions.get(1).getStateAt(oldestNanos)));
+        }
+    }
+
     private List<String> assertCompleteBackup(Consumer<SimulatedNode> prepareBackup) throws IOException {
         startCity(CityFixture.builder().addSite(ORIGIN, 3, 12));
         SimulatedNode slow = findFollower();
@@ -195,6 +226,10 @@ class SlowDiskCheckpointTest extends AbstractCheckpointTest {
         slow.backUpDisk();
         city.listNodes(ORIGIN).forEach(SimulatedNode::cutPower);
 
+        assertRestoredStates(slow, taskIds, 2);
+    }
+
+    private void assertRestoredStates(SimulatedNode slow, List<String> taskIds, int executionCount) throws IOException {
         city.delaySyncs(slow, 1);
         slow.restoreBackup();
         city.listNodes(ORIGIN).stream()
@@ -202,7 +237,7 @@ class SlowDiskCheckpointTest extends AbstractCheckpointTest {
                 .forEach(node -> node.restart(DiskState.EMPTY));
 
         city.runUntil(
-                () -> taskIds.stream().allMatch(id -> states.listExecutions(id).size() >= 2), 90_000);
+                () -> taskIds.stream().allMatch(id -> states.listExecutions(id).size() >= executionCount), 90_000);
         assertThat(taskIds)
                 .allSatisfy(id -> assertThat(states.listExecutions(id)
                                 .getLast()
