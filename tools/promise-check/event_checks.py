@@ -94,6 +94,13 @@ def was_overtaken_by_cancel(run, events):
     return placed["site"] == run.site and parse_time_us(cancelling) <= run.start_us + START_REPORT_US
 
 
+def was_hidden_by_fault(record, run, origin):
+    """Returns whether a fault between the machine of run and its origin delayed the report of its start until it had ended."""
+    due_us = run.start_us + START_REPORT_US
+    postponed_us = record.postpone_deadline(due_us, origin, run.site)
+    return postponed_us > due_us and run.end_us <= postponed_us
+
+
 def check_task_events(checker, task):
     events, runs, origin = checker.events[task], checker.executions[task], checker.tasks[task]["site"]
     starts = [event for event in events if event["type"] == "started"]
@@ -106,7 +113,8 @@ def check_task_events(checker, task):
         if run.start_us < checker.record.summary["end_us"]:
             faults = checker.record.describe_faults(run.start_us, run.start_us + 2 * SECOND_US, (origin, run.site))
             checker.require(any(event["fencing_token"] == run.fencing_token for event in starts),
-                            "events.execution_without_start", run, faults, events, excuse=faults and "fault in force")
+                            "events.execution_without_start", run, faults, events,
+                            excuse=was_hidden_by_fault(checker.record, run, origin) and "it ended before a fault let its origin hear of it")
     for earlier, later in itertools.pairwise(event for event in events if event["type"] != "refused"):
         checker.require(earlier["type"] not in ENDED_TYPES, "events.after_end", earlier, later)
 

@@ -19,7 +19,7 @@ from records import SECOND_US, group_by, read_clock_us, write_json_lines
 from stateful_cases import BEHAVIORS, SMALL, RepairChecker
 from status_cases import HOST, ORIGIN, TIMEOUT_S
 
-FAILOVER_CASES = ("dark_origin", "cut_origin", "failing_witnesses", "returning_origin", "failing_successor")
+FAILOVER_CASES = ("dark_origin", "large_dark_origin", "cut_origin", "failing_witnesses", "returning_origin", "failing_successor")
 WITNESSES = ("site-1", "site-2", "site-3")
 CLIENT_COUNT, TASKS_PER_CLIENT = 5, 3
 MAX_RESTART_US, MAX_API_OUTAGE_US, MAX_STOP_US = 12 * SECOND_US, 5 * SECOND_US, 9 * SECOND_US
@@ -44,8 +44,8 @@ class FailoverChecker(RepairChecker):
     site_count = 4
     origin_policy = {"failover_witnesses": WITNESSES, "on_origin_unreachable": "failover"}
 
-    def __init__(self, findings, cluster, consumer_port):
-        super().__init__(findings, cluster, consumer_port)
+    def __init__(self, *arguments):
+        super().__init__(*arguments)
         self.promises, self.calls, self.faults = {}, [], []
         self.task_numbers = itertools.count()
 
@@ -225,6 +225,10 @@ class FailoverChecker(RepairChecker):
                 self.recall_tasks(tasks[::2])
         self.repeat_moves()
 
+    def check_large_dark_origin(self):
+        """The same for an origin of six voters."""
+        self.check_dark_origin()
+
     def check_cut_origin(self):
         """Cuts the origin off in both directions, and then in one."""
         with self.run_clients() as tasks:
@@ -236,8 +240,8 @@ class FailoverChecker(RepairChecker):
         self.repeat_moves()
 
     def check_failing_witnesses(self):
-        """Applies the faults of `live --faults all` to two sites at a time for 70 s."""
-        injector, stopped = FaultInjector(self.cluster, random.Random(1), "all"), threading.Event()
+        """Applies the faults of `--faults` to two sites at a time for 70 s."""
+        injector, stopped = FaultInjector(self.cluster, random.Random(self.options.seed), self.options.faults), threading.Event()
         self.faults = injector.faults
         with self.run_clients(), contextlib.ExitStack() as stack:
             injector.save_stale_disks()

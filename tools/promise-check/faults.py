@@ -1,5 +1,6 @@
 """Applies random faults, at most one per site at a time, and records their intervals."""
 
+import concurrent.futures
 import contextlib
 import itertools
 import signal
@@ -27,13 +28,17 @@ UNSTABLE_FAULTS = [
     *(("partition", target, None, True) for target in ("site", "one_way", "pair")),
     ("slow_link", "site", None), ("slow_link", "pair", None), ("reload", "site", None), ("reload", "site", None)]
 DISK_FAULTS = [("slow_disk", "leader", None), ("slow_disk", "follower", None)]
+STARVATION_FAULTS = [("starve", target, None) for target in ("leader", "leader", "leader", "follower", "two_voters", "all")]
 PROFILES = {"none": [], "machine": MACHINE_FAULTS, "site": SITE_FAULTS, "all": MACHINE_FAULTS + SITE_FAULTS,
-            "shutdown": SHUTDOWN_FAULTS, "unstable": UNSTABLE_FAULTS, "disk": DISK_FAULTS}
+            "shutdown": SHUTDOWN_FAULTS, "unstable": UNSTABLE_FAULTS, "disk": DISK_FAULTS, "starved": STARVATION_FAULTS}
+PROFILES["mixed"] = PROFILES["all"] + UNSTABLE_FAULTS + DISK_FAULTS + STARVATION_FAULTS
 DURATIONS_S = (0.2, 1, 2.5, 3.5, 5, 8)
 # An intermittent fault alternates at intervals around the leader timeout of 300 ms.
 INTERVAL_RANGE_S = (0.05, 0.6)
 SLOW_RTTS_MS = (75, 160)
 SLOW_SYNCS_MS = (40, 300, 2500)
+# For how long a starved process is stopped, and then runs. The last two need lease extensions.
+STARVATION_CYCLES_S = (0.04, 0.01), (0.095, 0.005), (0.25, 0.02), (0.8, 0.05), (2.2, 0.1)
 SIGNALS = {"kill": signal.SIGKILL, "terminate": signal.SIGTERM, "pause": signal.SIGSTOP}
 RECOVERY_TIMEOUT_S = 25
 LATE_RECOVERY_TIMEOUT_S = 90
@@ -103,6 +108,9 @@ class FaultInjector:
         nodes = ([upgraded_node] if upgraded_node else [] if action in ("partition", "slow_link", "reload")
                  else self._select_nodes(site, target))
         fault = describe_fault(site, action, target, disk, nodes) | {"intermittent": is_intermittent, "upgrade": bool(upgraded_node)}
+        if action == "starve":
+            # The rules judge it as a series of pauses.
+            fault.update(action="pause", intermittent=True, cycle_s=self.random.choice(STARVATION_CYCLES_S))
         if action in ("partition", "slow_link"):
             others = [other for other in self.cluster.sites if other != site]
             fault["others"] = self.random.sample(others, 1) if target == "pair" else others
@@ -150,7 +158,27 @@ class FaultInjector:
                 {"node": {"site": site, "index": node.index}, "sync_ms": fault["sync_ms"], "processor_fraction": 1} for node in nodes))
         if action == "reload":
             return contextlib.nullcontext(self.cluster.change_files(site))
+        if "cycle_s" in fault:
+            return starve_nodes(nodes, *fault["cycle_s"])
         return apply_process_fault(action, fault["target"], fault["disk"], nodes)
+
+
+@contextlib.contextmanager
+def starve_nodes(nodes, stopped_s, running_s):
+    finished = threading.Event()
+
+    def repeat_pause():
+        while not finished.wait(running_s):
+            with apply_process_fault("pause", None, None, nodes):
+                finished.wait(stopped_s)
+
+    with concurrent.futures.ThreadPoolExecutor(1) as pool:
+        future = pool.submit(repeat_pause)
+        try:
+            yield
+        finally:
+            finished.set()
+    future.result()
 
 
 @contextlib.contextmanager

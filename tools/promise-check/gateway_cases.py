@@ -35,7 +35,7 @@ class GatewayChecker(StatefulChecker):
         self.stream_chats("none")
 
     def check_failing_chats(self):
-        self.stream_chats("all")
+        self.stream_chats(self.options.faults)
 
     @contextlib.contextmanager
     def start_gateway(self, *options):
@@ -55,7 +55,7 @@ class GatewayChecker(StatefulChecker):
             node.send_request("POST", f"/v1/tasks/{self.random.choice(tasks)}/{self.random.choice(('offload', 'recall'))}", timeout_s=1)
 
     def stream_chats(self, fault_profile):
-        stopped, injector = threading.Event(), FaultInjector(self.cluster, random.Random(1), fault_profile)
+        stopped, injector = threading.Event(), FaultInjector(self.cluster, random.Random(self.options.seed), fault_profile)
         injector.save_stale_disks()
         with (self.start_gateway() as address, self.repeat_in_background(self.move_chat, 0.3),
               concurrent.futures.ThreadPoolExecutor(CLIENT_COUNT + 1) as pool):

@@ -6,8 +6,6 @@ from records import ANSWER_DEADLINE_US, SECOND_US, compute_percentiles
 
 # From a committed cancel to the end of a task that stops at once.
 CANCEL_DELAY_US = SECOND_US // 2
-# A worker that misses the stop loses its lease after 3 s, and an origin repeats it within 3 s of reaching the host again.
-FAULTY_CANCEL_DELAY_US = 3 * SECOND_US
 # The default max_preparation_s of an offload. No model of a session loads for longer, so it bounds a recall too.
 MAX_PREPARATION_US = 9 * SECOND_US
 
@@ -85,26 +83,7 @@ def check_cancels(checker):
         checker.require(faults or stop_duration_us, "api.cancel_state", call, checker.tasks[call["task"]])
         for run in checker.executions[call["task"]]:
             if run.end_us > call["answered_us"]:
-                due_us = compute_stop_deadline_us(checker.record, call, run.site) + stop_duration_us
+                due_us = checker.record.postpone_deadline(call["answered_us"] + CANCEL_DELAY_US, call["site"], run.site) + stop_duration_us
                 excess_ms.append((run.end_us - stop_duration_us - call["answered_us"]) / 1000)
                 checker.require(run.end_us <= due_us, "P2.run_after_cancelling", f"excess_us={run.end_us - due_us}", run, faults, call)
     checker.findings.figures["work_after_cancelling_ms"] = compute_percentiles(excess_ms)
-
-
-def compute_stop_deadline_us(record, call, host):
-    """Returns when the stop of a cancel must have reached the host's worker. Each fault that is in force by then postpones it."""
-    origin, due_us = call["site"], call["answered_us"] + CANCEL_DELAY_US
-    for fault in sorted(record.faults, key=lambda fault: fault["start_us"]):
-        if fault["start_us"] > due_us:
-            break
-        if fault["action"] == "partition":
-            is_lasting = is_relevant = record.separates_sites(fault, origin, host)
-        else:
-            is_relevant = fault["site"] in (origin, host) and (fault["nodes"] or fault["action"] == "reload")
-            is_lasting = fault["intermittent"] or record.ends_quorum(fault)
-        if is_relevant:
-            # Applying a link fault takes 0.2 s for each paused node that is tried first.
-            applied_us = fault.get("in_force_us", [fault["start_us"]])[0]
-            due_us = max(due_us, (fault["undone_us"] if is_lasting else applied_us) + FAULTY_CANCEL_DELAY_US,
-                         fault["end_us"] if is_lasting else 0)
-    return due_us

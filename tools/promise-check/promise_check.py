@@ -38,11 +38,14 @@ def parse_options():
         command = commands.add_parser(name, help=description, description=description)
         command.add_argument("directory", type=lambda text: pathlib.Path(text).resolve())
         command.add_argument("--examples", type=int, default=3, help="examples printed per rule")
+        if name in ("live", "statuses"):
+            command.add_argument("--faults", choices=PROFILES, default="all")
+            command.add_argument("--seed", type=int, default=1, help="default: %(default)s")
+            command.add_argument("--jvm-option", action="append", default=[], help="passed to every node; may be repeated")
         if name in ("record", "damage"):
             command.add_argument("--scenario", type=pathlib.Path, help="the scenario of a bench run")
     commands.choices["statuses"].add_argument("--case", choices=CLASSES_BY_CASE, action="append", help="default: all")
     live = commands.choices["live"]
-    live.add_argument("--faults", choices=PROFILES, default="all")
     live.add_argument("--workload", choices=WORKLOADS, default="requests")
     live.add_argument("--executor", choices=("simulated", "process", "server"), default="simulated")
     live.add_argument("--upgrade-from", type=lambda text: pathlib.Path(text).resolve(), metavar="DIRECTORY",
@@ -50,8 +53,7 @@ def parse_options():
     live.add_argument("--stop-timeout-ms", type=int, help="of task processes; default: the node's")
     live.add_argument("--weights-mib", type=int, default=0, help="of each model server; default: %(default)s")
     live.add_argument("--sync-ms", type=float, help="the median time of a sync on every disk; default: the host's")
-    live.add_argument("--jvm-option", action="append", default=[], help="passed to every node; may be repeated")
-    for name, default in (("seed", 1), ("sites", 7), ("processes-per-site", 3), ("duration-s", 45), ("rate", 100),
+    for name, default in (("sites", 7), ("processes-per-site", 3), ("duration-s", 45), ("rate", 100),
                           ("concurrent-faults", 3)):
         live.add_argument(f"--{name}", type=int, default=default, help="default: %(default)s")
     options = parser.parse_args()
@@ -74,7 +76,7 @@ def main():
     elif options.command == "operations":
         check_operations(findings, options.directory)
     elif options.command == "statuses":
-        check_cases(findings, options.directory, {name: CLASSES_BY_CASE[name] for name in options.case or CLASSES_BY_CASE})
+        check_cases(findings, options, {name: CLASSES_BY_CASE[name] for name in options.case or CLASSES_BY_CASE})
     elif options.command == "live":
         run_session(options)
         SessionRecord(options.directory).run_checks(findings)

@@ -28,6 +28,8 @@ REFUSAL_REASONS = {"no_capacity", "no_site_within_limit", "deadline_exceeded", "
 ENDED_STATES = ("completed", "cancelled")
 # A fault can cause a move for this long after it ends: leases run out, and pending tasks wait for capacity.
 FAULT_EFFECT_US = 8 * SECOND_US
+# A worker that misses a message loses its lease after 3 s, and a site repeats it within 3 s of reaching the other again.
+FAULTY_MESSAGE_DELAY_US = 3 * SECOND_US
 # Nodes load changed files within this time.
 RELOAD_DELAY_US = 2 * SECOND_US
 # A leader that has lost its followers steps down after this time.
@@ -128,6 +130,23 @@ class SessionRecord:
                 for fault in self.find_faults(start_us - FAULT_EFFECT_US, end_us)
                 if fault["site"] in sites or fault["action"] == "partition"
                 or fault["action"] == "reload" and start_us <= fault["start_us"] + RELOAD_DELAY_US]
+
+    def postpone_deadline(self, due_us, origin, host):
+        """Returns when a message between origin and a worker of host, due at due_us, must have arrived. Each fault that is in force by then postpones it."""
+        for fault in sorted(self.faults, key=lambda fault: fault["start_us"]):
+            if fault["start_us"] > due_us:
+                break
+            if fault["action"] == "partition":
+                is_lasting = is_relevant = self.separates_sites(fault, origin, host)
+            else:
+                is_relevant = fault["site"] in (origin, host) and (fault["nodes"] or fault["action"] == "reload")
+                is_lasting = fault["intermittent"] or self.ends_quorum(fault)
+            if is_relevant:
+                # Applying a link fault takes 0.2 s for each paused node that is tried first.
+                applied_us = fault.get("in_force_us", [fault["start_us"]])[0]
+                due_us = max(due_us, (fault["undone_us"] if is_lasting else applied_us) + FAULTY_MESSAGE_DELAY_US,
+                             fault["end_us"] if is_lasting else 0)
+        return due_us
 
     def get_stall_us(self, start_us, end_us):
         return max((sample["stall_ms"] * 1000 for sample in self.stalls

@@ -2,6 +2,7 @@
 
 import concurrent.futures
 import contextlib
+import functools
 import itertools
 import json
 import math
@@ -13,23 +14,24 @@ import threading
 import time
 
 from cluster import EDGEBID, edit_json, wait_until
+from faults import apply_process_fault
 from interface_checks import TASK, run_command
 from process_checks import MAX_CRASH_LOSS_US
-from records import SECOND_US, STEP_PERIOD_US, read_clock_us
+from records import ANSWER_DEADLINE_US, SECOND_US, STEP_PERIOD_US, read_clock_us
 from session_checks import RELOAD_DELAY_US
-from status_cases import HOST, ORIGIN, TIMEOUT_S, WITNESS, CaseChecker
+from status_cases import HOST, ORIGIN, RACK_SIZE, TIMEOUT_S, WITNESS, CaseChecker
 
 BEHAVIORS = ("plain", "inline", "large", "socket", "fork_socket", "delta_socket")
 SMALL = {"accelerator_slots": 0, "memory_mib": 64}
 REPAIR_CASES = ("live_backup", "backup_beside_newer_logs", "lost_voters", "former_voter", "power_cut", "large_site_backup", "long_lease",
-                "task_leases", "large_states")
+                "task_leases", "large_states", "failing_racks")
 ROLLOUT_CASES = ("good_rollout", "bad_rollout", "interrupted_rollout")
 
 
 class StatefulChecker(CaseChecker):
-    def __init__(self, findings, cluster, consumer_port):
-        super().__init__(findings, cluster, consumer_port)
-        self.random = random.Random(1)
+    def __init__(self, *arguments):
+        super().__init__(*arguments)
+        self.random = random.Random(self.options.seed)
 
     def find_view(self, task, site=ORIGIN):
         """Returns the status, the problem of a missing task, or {} while the site does not answer."""
@@ -73,8 +75,8 @@ class StatefulChecker(CaseChecker):
 
 
 class RepairChecker(StatefulChecker):
-    def __init__(self, findings, cluster, consumer_port):
-        super().__init__(findings, cluster, consumer_port)
+    def __init__(self, *arguments):
+        super().__init__(*arguments)
         # For each restore, the times at which its backup began and at which its site stopped.
         self.rollbacks = []
         # From then on, no state of the host reaches another site.
@@ -268,6 +270,32 @@ class RepairChecker(StatefulChecker):
             self.require(wait_until(lambda: self.cluster.is_site_ready(ORIGIN), TIMEOUT_S), "node.recovery")
             self.expect_settled("P3.task_lost", tasks)
 
+    def check_failing_racks(self):
+        """Kills, pauses and cuts off the leader's rack in a site of nine, while tasks move. It may cost no answer and no other machine's task."""
+        tasks, nodes = self.start_tasks("task", 18), self.cluster.sites[ORIGIN]
+        for action, duration_s in (("kill", 8), ("pause", 4), ("isolate", 8), ("kill", 1)):
+            self.require(wait_until(lambda: all(sum(node.index // RACK_SIZE == rack for node in self.list_voters()) == 2 for rack in range(3)), 2 * TIMEOUT_S),
+                         "racks.voters_not_spread", [node.index for node in self.list_voters()])
+            time.sleep(MAX_CRASH_LOSS_US / SECOND_US)
+            rack = next(node.index // RACK_SIZE for node in nodes if node.get_health().get("leader"))
+            failed_nodes, start_us = nodes[rack * RACK_SIZE:][:RACK_SIZE], read_clock_us()
+            with self.repeat_in_background(functools.partial(self.require_answer, tasks, [node for node in nodes if node not in failed_nodes]), 0.1):
+                time.sleep(1)
+                with (self.cluster.apply_link_fault("isolated_nodes", *({"site": ORIGIN, "index": node.index} for node in failed_nodes))
+                      if action == "isolate" else apply_process_fault(action, "rack", "empty", failed_nodes)):
+                    time.sleep(duration_s)
+            self.require(wait_until(lambda: self.cluster.is_site_ready(ORIGIN), 2 * TIMEOUT_S), "node.recovery", action)
+            self.expect_settled("P3.task_lost", tasks)
+            for run in itertools.chain(*map(self.list_executions, tasks)):
+                self.require(run.stop_reason != "lease_expired" or run.stop_us < start_us or (run.site, run.machine // RACK_SIZE) == (ORIGIN, rack),
+                             "recovery.lease_expired_at_healthy_host", action, run)
+
+    def require_answer(self, tasks, nodes):
+        sent_us, path = read_clock_us(), f"/v1/tasks/{self.random.choice(tasks)}/{self.random.choice(('offload', 'recall'))}"
+        status, answer, _ = self.random.choice(nodes).send_request("POST", path)
+        self.require(status == 200, "P4.definite_answer", sent_us, path, status, answer)
+        self.require(read_clock_us() - sent_us <= ANSWER_DEADLINE_US, "P4.deadline", sent_us, path, answer)
+
     def set_disconnect_timeout(self, timeout_s, key="disconnect_timeout_s"):
         with edit_json(self.cluster.directory / "directory.json") as document:
             next(site for site in document["sites"] if site["id"] == ORIGIN).setdefault("policy", {})[key] = timeout_s
@@ -290,8 +318,8 @@ class RepairChecker(StatefulChecker):
 class RolloutChecker(StatefulChecker):
     """Applies a second version of 24 tasks while they move, and while their origin's leader is paused again and again."""
 
-    def __init__(self, findings, cluster, consumer_port):
-        super().__init__(findings, cluster, consumer_port)
+    def __init__(self, *arguments):
+        super().__init__(*arguments)
         self.behaviors = dict(zip((f"task-{index}" for index in range(24)), itertools.cycle(BEHAVIORS)))
         self.expected_versions = {}
 

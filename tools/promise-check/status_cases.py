@@ -17,6 +17,7 @@ from task import get_name
 
 ORIGIN, HOST, WITNESS = "site-0", "site-1", "site-2"
 SLOT_COUNT = 4
+RACK_SIZE = 3
 TIMEOUT_S = 30
 SETTINGS_BY_MODEL = {"detector-s": {}, "unsupervised": {}, "supervised": {"startup_timeout_s": 12, "heartbeat_timeout_s": 3},
                      "ready-at-start": {"readiness": "start"}}
@@ -28,7 +29,8 @@ class CaseChecker:
     site_count = 3
     origin_policy = {}
 
-    def __init__(self, findings, cluster, consumer_port):
+    def __init__(self, findings, cluster, consumer_port, options):
+        self.options = options
         self.findings, self.require, self.cluster, self.consumer_port = findings, findings.require, cluster, consumer_port
         self.site_options = "--dir", cluster.directory, "--site", ORIGIN
 
@@ -456,19 +458,22 @@ CASES = ("delayed_moves", "unreachable_host", "late_completion", "unhealthy_proc
          "drain", "site_drain", "refusal_reasons", "cooldown", "shedding", "priority", "remote_priority", "stored_refusals",
          "ended_tasks", "return_to_origin", "two_failures")
 WATERMARK_CASES = ("broken_site", "cooldown", "shedding")
-MACHINE_COUNTS = {("two_failures", ORIGIN): 5} | {(name, ORIGIN): 8 for name in ("lost_voters", "former_voter", "power_cut", "large_site_backup", "large_states")}
+MACHINE_GROUPS = {
+    ("two_failures", ORIGIN): [{"count": 5}], ("large_dark_origin", ORIGIN): [{"count": 6}],
+    ("failing_racks", ORIGIN): [{"count": RACK_SIZE, "rack": f"rack-{index}"} for index in range(3)],
+    **{(name, ORIGIN): [{"count": 8}] for name in ("lost_voters", "former_voter", "power_cut", "large_site_backup", "large_states")}}
 STOP_TIMEOUTS_MS = {"late_completion": 500, "unhealthy_processes": 500}
 # They would start thousands of processes.
 SIMULATED_CASES = ("stored_refusals", "ended_tasks")
 
 
-def check_cases(findings, directory, classes_by_case):
+def check_cases(findings, options, classes_by_case):
     for name, checker_class in classes_by_case.items():
-        case_directory = directory / name
+        case_directory = options.directory / name
         case_directory.mkdir(parents=True)
         site_ids = [f"site-{index}" for index in range(checker_class.site_count)]
         sites = [{"id": site, "district": f"district-{index}", "uplink_mbps": 1000, **(WATERMARKS if name in WATERMARK_CASES else {}),
-                  "machines": [{"count": MACHINE_COUNTS.get((name, site), 3), "accelerator_slots": SLOT_COUNT, "memory_mib": 16384}]}
+                  "machines": [group | {"accelerator_slots": SLOT_COUNT, "memory_mib": 16384} for group in MACHINE_GROUPS.get((name, site), [{"count": 3}])]}
                  for index, site in enumerate(site_ids)]
         sites[0].update(checker_class.origin_policy)
         links = [{"from": first["id"], "to": second["id"], "rtt_ms": 40} for first, second in itertools.combinations(sites, 2)]
@@ -476,8 +481,9 @@ def check_cases(findings, directory, classes_by_case):
         with contextlib.ExitStack() as stack:
             consumer_port, arguments = ((None, ()) if name in SIMULATED_CASES
                                         else stack.enter_context(start_consumer(case_directory, checker_class.settings_by_model, STOP_TIMEOUTS_MS.get(name))))
+            arguments += tuple(f"--jvm-option={option}" for option in options.jvm_option)
             cluster = stack.enter_context(start_cluster(case_directory / "city.json", case_directory / "cluster", "all", arguments))
-            checker = checker_class(findings, cluster, consumer_port)
+            checker = checker_class(findings, cluster, consumer_port, options)
             getattr(checker, f"check_{name}")()
         if consumer_port:
             checker.check_reports(read_json_lines(case_directory / "reports.jsonl"))
