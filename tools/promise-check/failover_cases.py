@@ -21,7 +21,7 @@ from status_cases import HOST, ORIGIN, TIMEOUT_S
 
 FAILOVER_CASES = ("dark_origin", "large_dark_origin", "cut_origin", "failing_witnesses", "returning_origin", "failing_successor")
 WITNESSES = ("site-1", "site-2", "site-3")
-CLIENT_COUNT, TASKS_PER_CLIENT = 5, 3
+TASKS_PER_CLIENT = 3
 MAX_RESTART_US, MAX_API_OUTAGE_US, MAX_STOP_US = 12 * SECOND_US, 5 * SECOND_US, 9 * SECOND_US
 OUTAGE_S = 20
 # After an origin's failure: the witnesses elect, the successor waits for the old leases, and it restarts the tasks.
@@ -43,6 +43,7 @@ class Promises:
 class FailoverChecker(RepairChecker):
     site_count = 4
     origin_policy = {"failover_witnesses": WITNESSES, "on_origin_unreachable": "failover"}
+    client_count, task_size = 5, SMALL
 
     def __init__(self, *arguments):
         super().__init__(*arguments)
@@ -72,11 +73,15 @@ class FailoverChecker(RepairChecker):
             promises.stopped_us = min(promises.stopped_us, read_clock_us())
         return view
 
+    def encode_version(self, promises):
+        """Returns the task fields that identify promises.sent_version."""
+        return {"parameters": f"{self.consumer_port} {promises.behavior} {promises.sent_version}"}
+
     def put_version(self, task, **fields):
         """Submits the task, or updates it once it exists."""
         promises = self.promises[task]
         promises.sent_version += 1
-        body = TASK | SMALL | {"id": task, "parameters": f"{self.consumer_port} {promises.behavior} {promises.sent_version}"} | fields
+        body = TASK | self.task_size | {"id": task} | self.encode_version(promises) | fields
         answer = self.call_acting_origin(*(("PUT", f"/v1/tasks/{task}") if promises.version else ("POST", "/v1/tasks")), body)
         if answer.get("outcome") == "placed":
             promises.version = promises.sent_version
@@ -109,15 +114,19 @@ class FailoverChecker(RepairChecker):
         else:
             self.call_acting_origin("POST", f"/v1/tasks/{task}/{operation}")
 
+    def create_steady_tasks(self):
+        tasks = [task for index in range(12) for task in self.create_task(host=(ORIGIN, HOST, ORIGIN, *WITNESSES[1:])[index % 5])]
+        self.require(len(tasks) == 12, "case.not_provoked", tasks)
+        return tasks
+
     @contextlib.contextmanager
     def run_clients(self):
-        """Yields 12 tasks that no client changes. Afterwards every task must be as its answers promised, at the origin itself."""
+        """Yields tasks that no client changes. Afterwards every task must be as its answers promised, at the origin itself."""
         wait_until(lambda: self.cluster.sites[ORIGIN][0].send_request("GET", "/v1/tasks/absent")[0] == 404, TIMEOUT_S)
-        steady_tasks = [task for index in range(12) for task in self.create_task(host=(ORIGIN, HOST, ORIGIN, *WITNESSES[1:])[index % 5])]
-        self.require(len(steady_tasks) == 12, "case.not_provoked", steady_tasks)
+        steady_tasks = self.create_steady_tasks()
         try:
             with contextlib.ExitStack() as stack:
-                for _ in range(CLIENT_COUNT):
+                for _ in range(self.client_count):
                     stack.enter_context(self.repeat_in_background(functools.partial(self.send_random_request, []), 0.3))
                 time.sleep(MAX_CRASH_LOSS_US / SECOND_US)
                 yield steady_tasks
@@ -127,7 +136,7 @@ class FailoverChecker(RepairChecker):
             for task in tasks:
                 if self.promises[task].is_cancelled:
                     self.require(wait_until(lambda: self.find_view(task).get("state") == "cancelled", 5), "status.cancelled", task)
-            expected_mib = SMALL["memory_mib"] * sum(not self.promises[task].is_cancelled for task in tasks)
+            expected_mib = self.task_size["memory_mib"] * sum(not self.promises[task].is_cancelled for task in tasks)
             self.require(wait_until(lambda: self.sum_committed_mib() == expected_mib, TIMEOUT_S),
                          "P5.capacity_leak", self.sum_committed_mib(), expected_mib)
         finally:
@@ -169,14 +178,17 @@ class FailoverChecker(RepairChecker):
         """Pauses or cuts off the first witness in each phase of its takeover, and then the origin as it takes its tasks back."""
         with self.run_clients() as tasks:
             for action, delay_s in zip(itertools.cycle(("site_pause", "partition")), PHASE_DELAYS_S):
-                with self.apply_site_fault("partition", ORIGIN):
-                    time.sleep(delay_s)
-                    with self.apply_site_fault(action, WITNESSES[0]):
-                        time.sleep(8)
-                time.sleep(HANDBACK_DELAY_S)
-                with self.apply_site_fault(action, ORIGIN):
-                    time.sleep(4)
+                self.fail_successor(action, delay_s)
                 self.recall_tasks(tasks[::2])
+
+    def fail_successor(self, action, delay_s):
+        with self.apply_site_fault("partition", ORIGIN):
+            time.sleep(delay_s)
+            with self.apply_site_fault(action, WITNESSES[0]):
+                time.sleep(8)
+        time.sleep(HANDBACK_DELAY_S)
+        with self.apply_site_fault(action, ORIGIN):
+            time.sleep(4)
 
     def sum_committed_mib(self):
         return sum(self.call_site("GET", "/v1/site", site=site)["committed"]["memory_mib"] for site in self.cluster.sites)

@@ -12,18 +12,20 @@ from failover_cases import FAILOVER_CASES, FailoverChecker
 from faults import PROFILES
 from gateway_cases import GATEWAY_CASES, GatewayChecker
 from interface_checks import check_interface
+from large_table_cases import LargeTableChecker
 from operator_checks import check_operations
 from records import Findings
 from session import run_session
 from session_checks import SessionRecord
 from stateful_cases import REPAIR_CASES, ROLLOUT_CASES, RepairChecker, RolloutChecker
-from status_cases import CASES, CaseChecker, check_cases
+from status_cases import CASES, LARGE_TABLE_CASES, CaseChecker, check_cases
 from takeover_cases import TakeoverChatChecker, TakeoverToolChecker
 from workloads import WORKLOADS
 
 CLASSES_BY_CASE = {name: checker_class for names, checker_class in (
     (CASES, CaseChecker), (REPAIR_CASES, RepairChecker), (ROLLOUT_CASES, RolloutChecker), (GATEWAY_CASES, GatewayChecker),
-    (FAILOVER_CASES, FailoverChecker), (("lost_origin",), TakeoverToolChecker), (("takeover_chats",), TakeoverChatChecker)) for name in names}
+    (FAILOVER_CASES, FailoverChecker), (LARGE_TABLE_CASES, LargeTableChecker),
+    (("lost_origin",), TakeoverToolChecker), (("takeover_chats",), TakeoverChatChecker)) for name in names}
 
 
 def parse_options():

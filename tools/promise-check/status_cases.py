@@ -463,8 +463,9 @@ MACHINE_GROUPS = {
     ("failing_racks", ORIGIN): [{"count": RACK_SIZE, "rack": f"rack-{index}"} for index in range(3)],
     **{(name, ORIGIN): [{"count": 8}] for name in ("lost_voters", "former_voter", "power_cut", "large_site_backup", "large_states")}}
 STOP_TIMEOUTS_MS = {"late_completion": 500, "unhealthy_processes": 500}
+LARGE_TABLE_CASES = ("large_table_cut", "large_table_pause", "large_table_kill", "large_table_successor")
 # They would start thousands of processes.
-SIMULATED_CASES = ("stored_refusals", "ended_tasks")
+SIMULATED_CASES = ("stored_refusals", "ended_tasks", *LARGE_TABLE_CASES)
 
 
 def check_cases(findings, options, classes_by_case):
@@ -487,3 +488,5 @@ def check_cases(findings, options, classes_by_case):
             getattr(checker, f"check_{name}")()
         if consumer_port:
             checker.check_reports(read_json_lines(case_directory / "reports.jsonl"))
+        elif name in LARGE_TABLE_CASES:
+            checker.check_executions(build_executions(read_directory(cluster.directory / "record/executions")))
