@@ -27,7 +27,9 @@ enum FaultKind {
     SITE_PAUSE(Scope.SITE),
     SLOW_DISK(Scope.MACHINE),
     SLOW_PROCESSOR(Scope.MACHINE),
-    RACK_POWER_LOSS(Scope.SITE);
+    RACK_POWER_LOSS(Scope.SITE),
+    /** A worker keeps its leases only by extensions, and further faults strike as those are sent. */
+    RENEWAL_CUT(Scope.MACHINE);
 
     /** What may fail in a run. Each scope includes the earlier ones. */
     enum Scope {

@@ -11,6 +11,7 @@ import io.edgebid.node.proto.PeerStatus;
 import io.edgebid.node.proto.RaftEntry;
 import io.edgebid.node.proto.ReplicationMessage;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** A kind of send or disk operation, just before or after which a fault can be applied. */
 enum FaultPoint {
@@ -65,7 +66,16 @@ enum FaultPoint {
     FILE_WRITE,
     FILE_SYNC,
     DIRECTORY_CHANGE,
-    DIRECTORY_SYNC;
+    DIRECTORY_SYNC,
+    EXTENSION_REQUEST,
+    EXTENSION;
+
+    /** A fault at one of these is armed only by a {@link FaultKind#RENEWAL_CUT}, since few runs reach them otherwise. */
+    static final List<FaultPoint> EXTENSION_STEPS = List.of(EXTENSION_REQUEST, EXTENSION);
+
+    static final List<FaultPoint> COMMON_POINTS = Stream.of(values())
+            .filter(point -> !EXTENSION_STEPS.contains(point))
+            .toList();
 
     /** Few runs have a fault armed when they reach one of these, unless they are drawn more often. */
     static final List<FaultPoint> HANDOVER_STEPS = List.of(
@@ -105,7 +115,9 @@ enum FaultPoint {
             case REQUEST -> List.of(FORWARDED_REQUEST);
             case REPLY -> List.of(FORWARDED_REPLY);
             case LEADER_NOTICE -> List.of(LEADER_NOTICE);
-            case COMMITTEE, EXTENSION_REQUEST, EXTENSION -> List.of();
+            case COMMITTEE -> List.of();
+            case EXTENSION_REQUEST -> List.of(EXTENSION_REQUEST);
+            case EXTENSION -> List.of(EXTENSION);
             case BLOB_TRANSFER -> List.of(frame.getBlobTransfer().hasChunk() ? BLOB_CHUNK : BLOB_REQUEST);
             case STATE_TRANSFER -> List.of(frame.getStateTransfer().hasChunks() ? BLOB_CHUNK : BLOB_REQUEST);
             case BLOB_COMMAND -> List.of(frame.getBlobCommand().hasStore() ? BLOB_STORE : BLOB_DELETION);

@@ -21,6 +21,7 @@ import io.edgebid.lab.simulation.Transmission;
 import io.edgebid.lab.simulation.random.FaultKind.Scope;
 import io.edgebid.node.platform.EventQueue;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -78,7 +79,8 @@ final class FaultSchedule implements SimulationListener {
         this.coverage = coverage;
         this.scope = drawElement(random, List.of(Scope.MACHINE, Scope.LINKS, Scope.SITE, Scope.SITE));
         List<FaultKind> permittedKinds = Stream.of(FaultKind.values())
-                .filter(kind -> kind.scope.compareTo(scope) <= 0 && !kind.needsHardware())
+                .filter(kind ->
+                        kind.scope.compareTo(scope) <= 0 && !kind.needsHardware() && kind != FaultKind.RENEWAL_CUT)
                 .toList();
         for (int remainingCount = random.nextInt(1, 7); remainingCount > 0; remainingCount--) {
             kinds.add(drawElement(random, permittedKinds));
@@ -90,6 +92,11 @@ final class FaultSchedule implements SimulationListener {
         Stream.of(FaultKind.values())
                 .filter(kind -> kind.scope.compareTo(scope) <= 0 && kind.needsHardware() && random.nextBoolean())
                 .forEach(kinds::add);
+    }
+
+    /** Makes half of all faults a {@link FaultKind#RENEWAL_CUT}. */
+    void addRenewalCuts() {
+        kinds.addAll(Collections.nCopies(kinds.size(), FaultKind.RENEWAL_CUT));
     }
 
     PreparationFaults getPreparations() {
@@ -165,7 +172,7 @@ final class FaultSchedule implements SimulationListener {
     }
 
     private void addTrigger() {
-        triggers.add(new Trigger(drawElement(random, List.of(FaultPoint.values())), random.nextBoolean()));
+        triggers.add(new Trigger(drawElement(random, FaultPoint.COMMON_POINTS), random.nextBoolean()));
         if (random.nextInt(3) == 0) {
             triggers.add(new Trigger(drawElement(random, FaultPoint.HANDOVER_STEPS), random.nextBoolean()));
         }
@@ -233,6 +240,15 @@ final class FaultSchedule implements SimulationListener {
             case DISK_STALL -> processes.pauseNode(node, _ -> node.stallDisk(durationNanos), durationNanos);
             case ISOLATION -> network.isolateNode(node, durationNanos);
             case REPLICATION_CUT -> network.cutReplication(node, durationNanos);
+            case RENEWAL_CUT -> {
+                network.cutRenewals(node, durationNanos);
+                Trigger trigger = new Trigger(drawElement(random, FaultPoint.EXTENSION_STEPS), random.nextBoolean());
+                events.schedule(random.nextLong(durationNanos + 1), () -> {
+                    if (events.getNowNanos() < endNanos) {
+                        triggers.add(trigger);
+                    }
+                });
+            }
             case PAUSE_WITH_REPLICATION_CUT -> {
                 network.cutReplication(node, durationNanos);
                 processes.pauseNode(node, SimulatedNode::pause, durationNanos - durationNanos / 10);

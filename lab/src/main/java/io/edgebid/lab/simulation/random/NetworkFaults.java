@@ -141,6 +141,36 @@ final class NetworkFaults implements SimulationListener {
                 durationNanos);
     }
 
+    /**
+     * Drops the commands to the node's worker, its reports or both, but not its lease extensions. Some frames of all these kinds
+     * arrive later during the cut.
+     */
+    void cutRenewals(SimulatedNode node, long durationNanos) {
+        Predicate<Transmission> isToNode = sent -> sent.receiver().equals(node.getId());
+        Predicate<Transmission> isFromNode = sent -> sent.sender().equals(node.getId());
+        Predicate<Transmission> isCommand = isToNode.and(sent -> sent.frame().hasWorkerCommand());
+        Predicate<Transmission> isReport = isFromNode.and(sent -> sent.frame().hasWorkerReport());
+        Predicate<Transmission> isDropped = drawElement(random, List.of(isCommand, isReport, isCommand.or(isReport)));
+        Predicate<Transmission> isRepeated = isDropped
+                .or(isToNode.and(sent -> sent.frame().hasExtension()))
+                .or(isFromNode.and(sent -> sent.frame().hasExtensionRequest()));
+        double probability = drawProbability();
+        long endNanos = city.getEvents().getNowNanos() + durationNanos;
+        addPartialCut(
+                node,
+                sent -> {
+                    long nowNanos = city.getEvents().getNowNanos();
+                    if (nowNanos < endNanos && isRepeated.test(sent) && random.nextDouble() < probability) {
+                        city.getEvents()
+                                .scheduleAt(
+                                        random.nextLong(nowNanos, endNanos),
+                                        () -> city.getNetwork().deliverFrame(sent));
+                    }
+                    return isDropped.test(sent);
+                },
+                durationNanos);
+    }
+
     /** Leaves the node and one other site connected only to each other. */
     List<String> cutNodeWithOtherSite(SimulatedNode node, long durationNanos) {
         String site = drawNeighbor(node.getId().site());

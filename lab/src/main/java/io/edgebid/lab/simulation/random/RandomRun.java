@@ -50,7 +50,7 @@ public record RandomRun(
         List<String> failures,
         List<String> coverageNames,
         @Nullable RunRecord record) {
-    /** About 1,000 times the mean duration of a seed. */
+    /** About 60 times the mean processor time of a seed. */
     private static final Duration TIMEOUT = Duration.ofSeconds(90);
     /** A {@link HealthPhase} or an {@link OutagePhase} takes several times as long as the rest of a run. */
     private static final int HEALTH_PHASE_PERIOD = 7;
@@ -75,6 +75,9 @@ public record RandomRun(
     /** In the other seeds every model loads within the default cutover deadline. */
     private static final int PREPARATION_STALL_PERIOD = 13;
 
+    /** In the other seeds a worker needs lease extensions only while its leader is slow. */
+    private static final int EXTENSION_PERIOD = 17;
+
     /** Periodic snapshots, both kinds close together, and hardly any. */
     private static final List<SnapshotInterval> SNAPSHOT_INTERVALS = List.of(
             new SnapshotInterval(20, SnapshotInterval.DEFAULT.minBytes()),
@@ -90,7 +93,7 @@ public record RandomRun(
     /** {@code trace} receives a {@link MessageTrace}, which does not change the run. */
     public static RandomRun simulateSeed(long seed, @Nullable Consumer<String> trace) {
         try {
-            return RealTimeLimit.callWithTimeout(
+            return ProcessorTimeLimit.callWithTimeout(
                     () -> seed >= FailoverRun.FIRST_SEED ? FailoverRun.runSeed(seed, trace) : runSeed(seed, trace),
                     TIMEOUT);
         } catch (ExecutionException | TimeoutException e) {
@@ -129,6 +132,9 @@ public record RandomRun(
         FaultSchedule faults = new FaultSchedule(city, scenario.city().links(), random.split(), coverage);
         if (hasHardware) {
             faults.addHardwareKinds();
+        }
+        if (seed % EXTENSION_PERIOD == 0) {
+            faults.addRenewalCuts();
         }
         // From a generator of its own, so that the rest of a seed does not depend on it.
         CheckpointCheck checkpoints =

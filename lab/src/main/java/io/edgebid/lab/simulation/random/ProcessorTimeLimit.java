@@ -1,15 +1,18 @@
 package io.edgebid.lab.simulation.random;
 
+import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 
-/** Limits a simulation in real time, since an infinite loop inside one task stops virtual time. */
-final class RealTimeLimit {
-    private RealTimeLimit() {}
+/**
+ * Limits a simulation, since an infinite loop inside one task stops virtual time. A simulation never blocks, so this counts only its
+ * processor time, which a busy host does not prolong.
+ */
+final class ProcessorTimeLimit {
+    private ProcessorTimeLimit() {}
 
     /**
      * Runs {@code simulation} on a daemon thread, which keeps running after a timeout: Java cannot stop a thread.
@@ -20,12 +23,15 @@ final class RealTimeLimit {
         FutureTask<T> result = new FutureTask<>(simulation);
         Thread thread = Thread.ofPlatform().daemon().start(result);
         try {
-            return result.get(timeout.toNanos(), TimeUnit.NANOSECONDS);
-        } catch (TimeoutException _) {
-            TimeoutException failure =
-                    new TimeoutException("still running after " + timeout.toMillis() + " ms of real time");
-            failure.setStackTrace(thread.getStackTrace());
-            throw failure;
+            while (!thread.join(timeout.dividedBy(10))) {
+                if (ManagementFactory.getThreadMXBean().getThreadCpuTime(thread.threadId()) > timeout.toNanos()) {
+                    TimeoutException failure =
+                            new TimeoutException("still running after " + timeout.toMillis() + " ms of processor time");
+                    failure.setStackTrace(thread.getStackTrace());
+                    throw failure;
+                }
+            }
+            return result.get();
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
             throw new IllegalStateException("interrupted while waiting for a simulation", e);
