@@ -84,5 +84,5 @@ the benchmark shapes set no watermark.
 | Submit it at its origin, pinned to its host and machine | Chosen |
 
 Policies act while the preload is still being submitted. In the one export measured, 18 of 1,590 tasks therefore started on
-another machine of the right site. [The prediction](../docs/planning.md#accuracy) was within 1% of the live city's refusals, and
+another machine of the right site. [The prediction](../docs/simulation.md#planning) was within 1% of the live city's refusals, and
 the exported round trips were 0.07 to 0.19 ms above the emulated ones.
