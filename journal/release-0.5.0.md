@@ -39,3 +39,35 @@ The same method, with each scenario alternated against 60af2bd4 on a host of its
 
 The fixes cost about 30% of `herding`'s p99 wait, and the median run takes about a fifth more processor time in each scenario. We did not measure any fix by itself.
 The third run of 5361e41f, with a p99 of 636 ms, is untraced.
+
+## The cost of each fix
+
+As of release 0.5.0.
+
+| Fix | Cost |
+|---|---|
+| Empty disks | A new site needs all of its machines for its first start. Two empty or copied voters need `site recover` |
+| Restores | After a restore or `site recover`, a site restarts its remote tasks and drops its guests. It answers 503 for about 4 s plus their stops, and for as long as two other sites are unreachable or missing from its files. It needs a correct wall clock, and is no witness for sites of 0.4.0 |
+| Rollbacks | After a restart of a whole site, its tasks start up to 3 s later if another site is unreachable. Its guests restart only while their origin is reachable |
+| `site remove` | Removing a witness no longer frees the tasks of an unreachable host: remove the host |
+| `city init` | It needs `--force` to change `user`, or to remove or replace a machine of a site that is not running |
+| Stalled syncs | Every append is synced on another thread |
+| Slow disks | Up to 1 MiB more heap and one more file for each task while its disk is slow, and a probe sync every 5 s |
+| Witnesses | A ledger row for each new state while an origin is silent. A stopping host transfers each final state to up to three witnesses. A host asks each witness of a silent origin once a second |
+| Expired requests | After a pause of over 2 s, a few younger requests get 503 too. So does a cancel that states an age of 2,000 ms and needs over 25 ms to reach the leader. The Java client resets a connection when a call fails and no later request or ping was answered on it |
+| States | Up to 45 Mbit/s for each origin at 4,096 guests with states of 4 KiB (computed), and one write every 7 s for each task whose state does not change |
+| Shutdown | A node stays up to 20 s longer to write final states, a voter up to 30 s for origins or witnesses to fetch them, and 20 s to complete its own copies. If its exit ends the quorum, it also waits 1.2 s, and then for the other nodes' tasks to stop. A voter waits up to 3 s for its leader's permission to exit |
+| Kept answers | Past 32 MiB of stored answers, cancels that end nothing and repeated drains get 503. Past 64 MiB of cancels, submissions do too |
+| Pending tasks | A restart waits for the transfer of a newer state, and 20 s more if that stalls. After a failover, making room for a task can wait up to 30 s longer |
+| Lost winners | A move whose winner is down for good starts again 3 s later |
+| Refusals | `no_capacity` can take 0.2 s and a round trip longer. A requested move without a preparation takes one more commit at its origin. If its host has just been cut off, it is placed, and its winner keeps the capacity meanwhile |
+| Task processes | They run at a niceness of 10, and each start runs seven more small programs |
+| Updates | A completed task with a state over 4 KiB frees its capacity only once that state is stored. A task whose rerun is stopped has no results while its update loads. Reverting an update that took over a move needs room at that move's destination |
+| Owed updates | A pending task with an owed update negotiates twice in each round, and can stay pending beside room in a district that only the old version allows. An update waits at least 3 s after a failed preparation. A `PUT` needs room beside another move's preparing winner |
+| Filters | After a command exits with 0, the readers of its pipes live for up to 2 s |
+| `apply` | After a refusal, it waits up to 310 s for cancelled tasks to stop |
+| Drains | A task that never becomes ready keeps its turn for up to 10 minutes, instead of 60 s |
+| Alerts | Those that compare counts fire 3 minutes after a site's first scrape, instead of 1 |
+| Absent origins | An origin's outage of over 4 s restarts its preparations |
+| Failover beside a slow winner | A start between 1.4 and 1.6 s is answered `started: false` |
+| Shedding | A site that lacks a machine can stay over its watermark while its neighbors load. Forwarding that would pass the watermark blocks a drain |
