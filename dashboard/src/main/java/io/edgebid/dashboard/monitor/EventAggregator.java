@@ -24,6 +24,9 @@ import org.jspecify.annotations.Nullable;
 final class EventAggregator {
     static final int MAX_LISTED_COUNT = 50;
     private static final int MAX_TASK_COUNT = 50_000;
+    /** The silence that precedes a {@code host_unreachable} event (docs/events.md). */
+    private static final long HOST_SILENCE_MS = 2_000;
+
     private static final String ABORTED_PHASE = "aborted";
     private static final String SUBMISSION_CAUSE = "submission";
 
@@ -158,7 +161,8 @@ final class EventAggregator {
         }
         switch (event.type()) {
             case HOST_UNREACHABLE -> {
-                progress.unreachableMs = progress.ready ? Long.valueOf(originTimeMs) : progress.unreachableMs;
+                progress.unreachableMs =
+                        progress.ready ? Long.valueOf(originTimeMs - HOST_SILENCE_MS) : progress.unreachableMs;
                 progress.lastSite = event.site();
                 progress.ready = false;
             }

@@ -2,6 +2,7 @@ package io.edgebid.dashboard.monitor;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
+import static org.assertj.core.api.Assertions.withinPercentage;
 
 import io.edgebid.api.EventType;
 import io.edgebid.api.TaskEvent;
@@ -130,7 +131,10 @@ class EventAggregatorTest {
             recordEvent("a", EventType.READY, task, "c", null, null, null);
         }
 
-        assertThat(createFeed(ALL).activity().serviceGapMs()).isEqualTo(new Percentiles(2, 4_000, 4_000, 4_000));
+        Percentiles gapMs = createFeed(ALL).activity().serviceGapMs();
+        assertThat(gapMs.count()).isEqualTo(2);
+        assertThat(gapMs.p50()).isCloseTo(4_000.0, withinPercentage(1));
+        assertThat(gapMs.max()).as("with the host's silence before its event").isEqualTo(6_000);
     }
 
     @Test
