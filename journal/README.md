@@ -1,6 +1,10 @@
 # Journal
 
-One file for each key decision: the problem, the options with their numbers, and what failed.
+One file for each key decision: the problem, the options with their numbers, and what failed. Entries describe the code of their time, and the [manual](../README.md#documentation) that of today.
+
+Benchmarks are named after their [shapes](../docs/scenarios.md#generating). `planetlab` is `stadium` on measured round trips, `stadium-x10` is `metro` without states, and a name that ends in `-faults` adds faults to its shape.
+
+## Decisions
 
 - [Baseline](baseline.md)
 - [Negotiation policy](negotiation-policy.md)
@@ -49,7 +53,8 @@ One file for each key decision: the problem, the options with their numbers, and
 - [Access to the API](api-access.md)
 - [Metrics, alerts, logs and the API's description](monitoring.md)
 - [Installation and live changes](installation.md)
-- [Installing as a new user](new-user.md)
+- [Trying it as a new user](new-user.md)
+- [A manual of 32,000 words](manual.md)
 - [The dashboard and the HTML report](dashboard.md)
 - [Final measurements](final-measurements.md)
 - [Design review](design-review.md)
@@ -257,7 +262,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [A probe could pass against another task](bug-probe-of-foreign-port.md)
 - [`apply --prune` cancelled tasks for an invalid file](bug-prune-before-validation.md)
 - [A task was moved unprepared in the first second of its results](bug-ready-task-moves-before-its-report.md)
-- [A recall of a loading task waited for another move's preparation (open)](bug-recall-of-loading-task-waits-for-preparation.md)
+- [A recall of a loading task waited for another move's preparation](bug-recall-of-loading-task-waits-for-preparation.md)
 - [A recovered site with a voter of release 0.4.0 dropped its guests at each failover](bug-reconciled-at-each-failover.md)
 - [A dead guest stayed `ready` after a forced recovery of its host](bug-recovered-host-keeps-dead-guest-ready.md)
 - [A forced recovery during an upgrade left the site without a leader](bug-recovery-during-upgrade.md)
@@ -266,7 +271,7 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [A request was refused as `no_capacity` beside room, or as `site_unreachable` for a removed site](bug-refusal-beside-room.md)
 - [A second node's refusal could hide a recovery](bug-refusal-hides-recovery.md)
 - [A refused offload could move its task](bug-refused-offload-moves-task.md)
-- [A refused offload restarts an automatic move's preparation (open)](bug-refused-offload-restarts-automatic-move.md)
+- [A refused offload restarts an automatic move's preparation](bug-refused-offload-restarts-automatic-move.md)
 - [`site recover` was refused, and took effect](bug-refused-recovery-takes-effect.md)
 - [A refused request dropped the winner of another move](bug-refused-request-drops-winner.md)
 - [A refused request had stopped and restarted its task](bug-refused-request-restarts-task.md)
@@ -354,5 +359,5 @@ One file for each: who found it, how it showed, its cause, the fix and its test.
 - [Two checks rejected input that 0.4.0 had accepted](bug-valid-input-rejected.md)
 - [The checkers excused more than release 0.4.0's](bug-wide-completion-exceptions.md)
 - [A final state was lost with the one witness that had it](bug-witness-holds-only-final-state.md)
-- [The upgrade of a witness stops the tasks of an origin that is down (open)](bug-witness-upgrade-ends-leases.md)
+- [The upgrade of a witness stops the tasks of an origin that is down](bug-witness-upgrade-ends-leases.md)
 - [A working task was stopped before its winner was prepared](bug-working-task-moves-unprepared.md)

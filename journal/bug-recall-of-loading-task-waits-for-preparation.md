@@ -1,4 +1,4 @@
-# A recall of a loading task waited for another move's preparation (open)
+# A recall of a loading task waited for another move's preparation
 
 **Found by** a model that read its own fix for [a refused request that dropped a winner](bug-refused-request-drops-winner.md). It was then reproduced in the simulator.
 
@@ -10,3 +10,5 @@
 That is worse than the late start, so it is undone. A fix needs [the host's decision](bug-ready-task-moves-before-its-report.md) for a cutover too.
 
 **Test.** `WorkingSourceTest.recallThatTakesOverThePreparationOfALoadingTaskStartsAtOnce`, expected to fail.
+
+**Since release 0.6.0** that test is no longer marked as expected to fail, and passes.

@@ -1,4 +1,4 @@
-# A refused offload restarts an automatic move's preparation (open)
+# A refused offload restarts an automatic move's preparation
 
 **Found by** a model that read its own fix for [a refused request that dropped a winner](bug-refused-request-drops-winner.md). It was then reproduced in the simulator.
 
@@ -10,3 +10,5 @@
 Negotiating beside the winner would refuse an offload for which only that site has room. Taking it over after a fresh sample should work, but needs a further waiting state of a move, and is not built.
 
 **Test.** `RequestDuringPreparationTest.refusedOffloadLeavesADrainItsWinner`, expected to fail.
+
+**Since release 0.6.0** that test is no longer marked as expected to fail, and passes.

@@ -1,4 +1,4 @@
-# The upgrade of a witness stops the tasks of an origin that is down (open)
+# The upgrade of a witness stops the tasks of an origin that is down
 
 Found by a model that tested the operator's tools from outside.
 
@@ -10,3 +10,5 @@ A fix was built and undone. The origin quoted the old format's number, which the
 Accepting 0 in the group whose format rose has the same flaw. A ledger of the old format does not record whether its group ran through the upgrade or started from old disks after it. A safe fix needs that evidence from the voters' processes, and was not built.
 
 `WitnessRepairTest.upgradedWitnessRenewsTheLeaseOfAnOriginThatIsDown` shows the bug, and is expected to fail.
+
+**Since release 0.6.0** that test is no longer marked as expected to fail, and passes.

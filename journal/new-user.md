@@ -1,4 +1,4 @@
-# Installing as a new user
+# Trying it as a new user
 
 ## Problem and method
 
@@ -76,3 +76,38 @@ We read 218 variants of a fleet file, an inventory, a node's configuration and a
 An installed city of 0.1.0 (nine nodes, seven process tasks, one hosted elsewhere, one with the id `zone/8`) then went straight to 0.4.0 by the changelog, which
 had not said that it can. Tasks, ended tasks, histories, a drain and an idempotency key were kept, and fencing tokens rose. Five of six counters repeated their last
 8 or 9 frames (under 1 s): nodes of 0.1.0 that stop together do not store the last checkpoints.
+
+## Release 0.6.0: the README, word for word
+
+A model followed the README and both examples in a fresh clone of 0ec5e61a, on 8 exclusive cores of a busy 32-core host, once each. It used the official OpenAI SDK for Python, a stock `llama-server` and Chromium.
+
+| Step | Result |
+|---|---|
+| The first build, with Maven's cache filled, on shared cores | 62 s |
+| `demo --chat` | Ready after 37 s, of which about 25 are the nodes' warm-up. Its own reply moved twice, with a longest pause of 127 ms |
+| The README's Python client | All 120 tokens, in order, while the demo moved its conversation |
+| The chat example | 2,000 tokens through a shed, ending in `[DONE]`. `cluster up` took 32 s |
+| The camera example | One frame lost in the offload. `vehicle_count` continued |
+| `apply` of a version that fails at its start | Exit code 1 after 1.7 s. One of two cameras was updated and reverted, and lost one frame |
+| `demo` | 48 of 48 placed, after 53 s |
+| The examples of the command line, the API, drains, planning and the counter | As written |
+
+| Stumble | Now |
+|---|---|
+| `0 of 6 nodes live`, six times, with no reason | The first line says that nodes warm up |
+| A second `demo --chat` started its nodes before it tried its port, 8000, which other inference servers use too | It fails at once, and names the option |
+| The rollout's cause was `java.io.IOException: HTTP/1.1 header parser received no bytes` | It says that the server sent no response, and points to `edgebid logs`, which had the traceback |
+| Nothing showed how to try a failing version | The camera example does |
+| The dashboard of `demo` counts 31 refusals where the command prints none | Left. They are attempts of the preload, which then submits those tasks again |
+
+Five earlier faults of the report and the dashboard, in Chromium:
+
+| Case | Seen |
+|---|---|
+| The report of 120 sites, with 1,169 refusals | A table has each site's refusals and its candidates' reasons. Tab and Enter select a site on the map |
+| A camera's host site is killed | **Only half fixed:** a gap of 2.1 s for an outage of about 4. It counted from the `host_unreachable` event, which follows 2 s of silence. It now includes those, so it can be too long by up to the 1 s between two renewals |
+| A node is killed and restarted by hand, and then "Kill the leader" is pressed | The leader is killed |
+| The dashboard's server is paused under an open dialog | The dialog and the page warn after 4.6 s |
+| A site is unreachable; the server does not answer | "Cannot tell: site site-000 does not answer"; advice that fits both `demo` and `dashboard` |
+
+The camera example's image variant was not run.
