@@ -33,7 +33,7 @@ public final class Prerequisites {
         requireCondition(
                 runsSuccessfully(
                         "setpriv --pdeathsig KILL unshare --user --map-root-user --pid --fork --mount-proc true"),
-                "util-linux and permission to create user namespaces (docs/workloads.md)");
+                "util-linux and permission to create user namespaces (docs/operations.md#host-requirements)");
     }
 
     /** {@code requirement} completes the sentence "The test needs". */

@@ -13,7 +13,7 @@ import java.util.Map;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 
-/** The metrics of docs/gateway.md. An ordinary token updates none of them. Thread-safe. */
+/** A gateway's Prometheus metrics. An ordinary token updates none of them. Thread-safe. */
 public final class GatewayMetrics {
     public static final String CONTENT_TYPE = PrometheusTextFormatWriter.CONTENT_TYPE;
 

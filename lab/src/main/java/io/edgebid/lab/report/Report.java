@@ -19,6 +19,10 @@ import org.jspecify.annotations.Nullable;
  * @param unsentCount the refused and unknown requests that never left the client
  * @param penalizedWaitMs see {@link Waits}
  * @param waitOverTwoRoundTripsMs the wait of a remote placement, less two mean round trips to the winner
+ * @param interruptionMs from an offloaded task's stop to its next start
+ * @param forcedCutoverCount the gaps whose next execution was not ready within 200 ms of its start
+ * @param warmShare of the placed requests, those whose machine had the model loaded by the answer
+ * @param messagesPerRequest negotiation and handover messages between sites, those of automatic moves included
  * @param stateCost null for a simulation, or if no state moved
  * @param requestsByRoundCount how many answers took each number of rounds
  * @param backgroundMessagesPerSitePerSecond probes, load reports and lease renewals

@@ -26,7 +26,7 @@ public record HostRequirements(Path root) {
         if (hasSetting("user/max_user_namespaces", "0")) {
             return "user namespaces are disabled; run: sysctl user.max_user_namespaces=10000";
         }
-        return "it needs Linux 5.12 with util-linux and unprivileged user namespaces (see docs/workloads.md)";
+        return "it needs Linux 5.12 with util-linux and unprivileged user namespaces (see docs/operations.md#host-requirements)";
     }
 
     /** Only warnings, since the models need not use these devices. */

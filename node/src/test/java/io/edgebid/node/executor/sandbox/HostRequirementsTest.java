@@ -16,7 +16,7 @@ class HostRequirementsTest {
     @ParameterizedTest
     @CsvSource({
         "kernel/apparmor_restrict_unprivileged_userns, 1, edgebid.apparmor",
-        "kernel/apparmor_restrict_unprivileged_userns, 0, docs/workloads.md",
+        "kernel/apparmor_restrict_unprivileged_userns, 0, docs/operations.md#host-requirements",
         "kernel/unprivileged_userns_clone, 0, unprivileged_userns_clone=1",
         "user/max_user_namespaces, 0, max_user_namespaces=10000"
     })
