@@ -6,7 +6,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -42,7 +44,8 @@ public record ClientConfig(int version, @Nullable String name, String authorityF
                         site.longitude,
                         site.apiUrls,
                         resolve.apply(site.tokenFile),
-                        site.failoverWitnesses))
+                        site.failoverWitnesses,
+                        site.inheritedOrigins))
                 .toList();
         return new ClientConfig(VERSION, config.name, resolve.apply(config.authorityFile), sites);
     }
@@ -60,6 +63,7 @@ public record ClientConfig(int version, @Nullable String name, String authorityF
      * @param apiUrls one for each node, in ascending order of node index
      * @param tokenFile a private file whose content is one token of this site
      * @param failoverWitnesses the sites that serve its failover tasks while it is down
+     * @param inheritedOrigins the same for each lost site whose failover tasks it has
      */
     public record Site(
             String id,
@@ -68,7 +72,8 @@ public record ClientConfig(int version, @Nullable String name, String authorityF
             @Nullable Double longitude,
             List<URI> apiUrls,
             String tokenFile,
-            @Nullable List<String> failoverWitnesses) {
+            @Nullable List<String> failoverWitnesses,
+            @Nullable Map<String, List<String>> inheritedOrigins) {
         public Site(
                 String id,
                 @Nullable String district,
@@ -76,7 +81,7 @@ public record ClientConfig(int version, @Nullable String name, String authorityF
                 @Nullable Double longitude,
                 List<URI> apiUrls,
                 String tokenFile) {
-            this(id, district, latitude, longitude, apiUrls, tokenFile, null);
+            this(id, district, latitude, longitude, apiUrls, tokenFile, null, null);
         }
 
         public Site {
@@ -84,6 +89,15 @@ public record ClientConfig(int version, @Nullable String name, String authorityF
             if (apiUrls.isEmpty()) {
                 throw new IllegalArgumentException("api_urls must have at least one URL");
             }
+        }
+
+        /** Returns the witnesses of each failover table that is at home at this site. */
+        public Map<String, List<String>> collectWitnessesByOrigin() {
+            Map<String, List<String>> witnesses = new TreeMap<>(inheritedOrigins == null ? Map.of() : inheritedOrigins);
+            if (failoverWitnesses != null) {
+                witnesses.put(id, failoverWitnesses);
+            }
+            return witnesses;
         }
     }
 }

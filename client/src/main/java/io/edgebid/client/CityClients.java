@@ -1,7 +1,6 @@
 package io.edgebid.client;
 
 import static java.util.Objects.requireNonNull;
-import static java.util.Objects.requireNonNullElse;
 
 import io.edgebid.api.ClientConfig;
 import java.util.HashMap;
@@ -23,13 +22,16 @@ public final class CityClients {
     }
 
     public SiteClient createClient(String site) {
-        List<SiteClient> witnesses =
-                requireNonNullElse(city.getSite(site).failoverWitnesses(), List.<String>of()).stream()
-                        .filter(accessBySite::containsKey)
-                        .map(this::getSiteClient)
-                        .toList();
         SiteClient client = getSiteClient(site);
-        return witnesses.isEmpty() ? client : client.withFailoverWitnesses(site, witnesses);
+        for (Map.Entry<String, List<String>> table :
+                city.getSite(site).collectWitnessesByOrigin().entrySet()) {
+            List<SiteClient> witnesses = table.getValue().stream()
+                    .filter(accessBySite::containsKey)
+                    .map(this::getSiteClient)
+                    .toList();
+            client = witnesses.isEmpty() ? client : client.withFailoverWitnesses(table.getKey(), witnesses);
+        }
+        return client;
     }
 
     private SiteClient getSiteClient(String site) {

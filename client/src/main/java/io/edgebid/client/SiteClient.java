@@ -103,13 +103,11 @@ public final class SiteClient {
      * Returns a client on the same connections whose calls on tasks, listings and event streams follow the acting origin. They also go
      * to {@code witnesses} if this site does not answer, so that such a call can take 4 s. A witness knows only failover tasks.
      *
-     * @param origin the id of this site
+     * @param origin the id of this site, or of one among its {@code inherited_origins}. Call this once for each
      */
     public SiteClient withFailoverWitnesses(String origin, List<SiteClient> witnesses) {
-        return new SiteClient(
-                this,
-                etag,
-                new ActingOriginSelector(site.loop, ApiLimits.checkName("origin", origin), this, witnesses));
+        ActingOriginSelector base = selector == null ? new ActingOriginSelector(site.loop, this, List.of()) : selector;
+        return new SiteClient(this, etag, base.addTable(ApiLimits.checkName("origin", origin), witnesses));
     }
 
     /**
@@ -325,9 +323,8 @@ public final class SiteClient {
         if (selector == null) {
             return createSubscriber(null, cursor, filter).apply(listener);
         }
-        String origin = selector.getOriginId();
         List<Subscriber> witnesses = selector.listWitnesses().stream()
-                .map(witness -> witness.createSubscriber(origin, TaskEvent.FIRST_CURSOR, filter))
+                .map(witness -> witness.site().createSubscriber(witness.origin(), TaskEvent.FIRST_CURSOR, filter))
                 .toList();
         return new TakeoverFollower(witnesses, cursor, listener)
                 .followOrigin(site.loop, createSubscriber(null, cursor, filter));

@@ -10,6 +10,7 @@ import io.edgebid.api.EventType;
 import io.edgebid.api.PlacementAnswer;
 import io.edgebid.api.TaskEvent;
 import io.edgebid.api.TaskListing;
+import io.edgebid.api.TaskStatus;
 import io.edgebid.api.json.Json;
 import java.io.IOException;
 import java.util.List;
@@ -19,6 +20,8 @@ import java.util.concurrent.LinkedBlockingQueue;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A client whose origin has one failover witness. */
 @Timeout(60)
@@ -86,6 +89,54 @@ class TakeoverTest {
 
         assertThat(request.getRequestURI()).hasToString("/v1/tasks/camera/offload?origin=home");
         assertThat(answer.join().reason()).isEqualTo("no_capacity");
+    }
+
+    @Test
+    void callReachesTheWitnessOfAnInheritedTable() throws Exception {
+        origin.close();
+        witness.close();
+        try (StubNode otherWitness = new StubNode()) {
+            CompletableFuture<PlacementAnswer> answer = client.withFailoverWitnesses(
+                            "lost", List.of(createClient(otherWitness)))
+                    .offloadTask("camera");
+
+            HttpExchange request =
+                    otherWitness.answerRequest(PlacementAnswer.createUnsentRefusal("camera", "no_capacity"));
+
+            assertThat(request.getRequestURI()).hasToString("/v1/tasks/camera/offload?origin=lost");
+            assertThat(answer.join().reason()).isEqualTo("no_capacity");
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void listingIsCompleteOnlyWithEveryTable(boolean otherWitnessAnswers) throws Exception {
+        try (StubNode otherWitness = new StubNode()) {
+            CompletableFuture<TaskListing> listing = client.withFailoverWitnesses(
+                            "lost", List.of(createClient(otherWitness)))
+                    .getTaskListing();
+            origin.answerRequest(new TaskListing(List.of(), null, true));
+            witness.answerRequest(createListing("own"));
+
+            if (otherWitnessAnswers) {
+                otherWitness.answerRequest(createListing("inherited"));
+            } else {
+                otherWitness.close();
+            }
+
+            assertThat(listing.join().tasks())
+                    .extracting(TaskStatus::id)
+                    .isEqualTo(otherWitnessAnswers ? List.of("inherited", "own") : List.of("own"));
+            assertThat(listing.join().incomplete() == null).isEqualTo(otherWitnessAnswers);
+        }
+    }
+
+    private static TaskListing createListing(String taskId) {
+        String status = """
+                {"id": "%s", "state": "running", "fencing_token": 1, "ready": true, "failure_count": 0, "model": "m",
+                 "accelerator_slots": 1, "memory_mib": 1, "uplink_mbps": 1, "latency_limit_ms": 1, "duration_s": 1,
+                 "priority": 5, "forwarding_mbps": 0}""".formatted(taskId);
+        return new TaskListing(List.of(Json.parse(status.getBytes(UTF_8), TaskStatus.class, "status")), null);
     }
 
     private SiteClient createClient(StubNode node) {

@@ -40,6 +40,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** A running gateway. */
@@ -64,23 +65,22 @@ public final class GatewayServer implements AutoCloseable {
     /**
      * Listens at once, and serves once the site answers. The configuration's paths start at {@code baseDirectory}.
      *
-     * @param sites the gateway's own, and then its failover witnesses
+     * @param clientFactory creates the client of the site that {@code access} leads to, which may follow its failover witnesses
      */
-    public GatewayServer(GatewayConfig config, Path baseDirectory, List<SiteAccess> sites, SecretReader secrets)
+    public GatewayServer(
+            GatewayConfig config,
+            Path baseDirectory,
+            SiteAccess access,
+            Function<ClientTransport, SiteClient> clientFactory,
+            SecretReader secrets)
             throws IOException {
-        SiteAccess access = sites.getFirst();
         SslContext tls = createServerTls(config.tls(), baseDirectory, secrets);
         List<String> nodeHosts = access.nodeUrls().stream().map(URI::getHost).toList();
         TaskDialer dialer = new TaskDialer(
                 config.site(),
                 readPeers(config, baseDirectory, secrets),
                 nodeHosts.stream().allMatch(Hosts::isLoopback));
-        SiteClient origin = new SiteClient(transport, access);
-        List<SiteClient> witnesses = sites.stream()
-                .skip(1)
-                .map(witness -> new SiteClient(transport, witness))
-                .toList();
-        SiteClient site = witnesses.isEmpty() ? origin : origin.withFailoverWitnesses(config.site(), witnesses);
+        SiteClient site = clientFactory.apply(transport);
         directory = new TaskDirectory(site);
         GatewayMetrics metrics = new GatewayMetrics();
         metrics.registerGauge("site_reachable", "1 while the site answers.", () -> directory.isCurrent() ? 1 : 0);

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.edgebid.api.json.Json;
+import io.edgebid.client.SiteClient;
 import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -54,9 +55,14 @@ abstract class AbstractGatewayTest {
         GatewayServer gateway = new GatewayServer(
                 GatewayConfig.readConfig(file),
                 directory,
-                Stream.concat(Stream.of(site), Stream.of(witnesses))
-                        .map(each -> each.createAccess(siteToken))
-                        .toList(),
+                site.createAccess(siteToken),
+                transport -> {
+                    SiteClient origin = new SiteClient(transport, site.createAccess(siteToken));
+                    List<SiteClient> clients = Stream.of(witnesses)
+                            .map(witness -> new SiteClient(transport, witness.createAccess(siteToken)))
+                            .toList();
+                    return clients.isEmpty() ? origin : origin.withFailoverWitnesses("a", clients);
+                },
                 Files::readString);
         resources.add(gateway);
         gateway.getReadiness().join();

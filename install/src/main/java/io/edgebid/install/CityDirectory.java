@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.toSet;
 import io.edgebid.api.ClientConfig;
 import io.edgebid.api.json.Json;
 import io.edgebid.api.json.VersionedFiles;
+import io.edgebid.core.model.SitePolicy;
 import io.edgebid.install.Inventory.Member;
 import io.edgebid.node.config.DirectoryFile;
 import io.edgebid.node.config.SecretFiles;
@@ -257,6 +258,7 @@ public record CityDirectory(Path root) {
             }
             Path tokenFile = tokenDirectory.resolve(site.id());
             SecretFiles.writeSecret(tokenFile, token.get() + "\n");
+            SitePolicy policy = site.resolvePolicy(state.inventory().policy());
             sites.add(new ClientConfig.Site(
                     site.id(),
                     site.district(),
@@ -266,7 +268,8 @@ public record CityDirectory(Path root) {
                             .map(member -> member.machine().address().toApiUrl())
                             .toList(),
                     directory.relativize(tokenFile).toString(),
-                    site.resolvePolicy(state.inventory().policy()).failoverWitnesses()));
+                    policy.failoverWitnesses(),
+                    policy.inheritedOrigins()));
         }
         ClientConfig config =
                 new ClientConfig(ClientConfig.VERSION, state.inventory().name(), NodeFiles.AUTHORITY_FILE_NAME, sites);

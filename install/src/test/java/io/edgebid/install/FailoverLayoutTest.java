@@ -3,12 +3,14 @@ package io.edgebid.install;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.edgebid.api.ClientConfig;
 import io.edgebid.core.model.FailoverTable;
 import io.edgebid.node.config.DirectoryFile;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -83,6 +85,10 @@ class FailoverLayoutTest {
                         .toDirectory()
                         .getTables())
                 .containsExactly(new FailoverTable("home", "d", List.of("a", "b", "c")));
+        assertThat(ClientConfig.read(directory.resolve("city/clients/operator"))
+                        .getSite("d")
+                        .collectWitnessesByOrigin())
+                .isEqualTo(Map.of("home", List.of("a", "b", "c")));
     }
 
     @Test

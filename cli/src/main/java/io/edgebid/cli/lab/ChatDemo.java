@@ -96,8 +96,12 @@ final class ChatDemo {
             SiteAccess access = manifest.getSiteAccess(ORIGIN);
             SiteClient origin = new SiteClient(transport, access);
             GatewayConfig config = GatewayConfig.createLocal(cityDirectory, ORIGIN, listen, Map.of());
-            try (GatewayServer gateway =
-                            new GatewayServer(config, cityDirectory, List.of(access), SecretFiles::readSecret);
+            try (GatewayServer gateway = new GatewayServer(
+                            config,
+                            cityDirectory,
+                            access,
+                            own -> new SiteClient(own, access),
+                            SecretFiles::readSecret);
                     Dashboard dashboard =
                             DashboardCommand.startDashboard(cityDirectory, transport, dashboardPort, Map.of());
                     EventSubscription _ = origin.followEvents(

@@ -3,6 +3,7 @@ package io.edgebid.cli.operations;
 import io.edgebid.api.ClientConfig;
 import io.edgebid.api.ExitCodes;
 import io.edgebid.cli.site.SiteOptions;
+import io.edgebid.client.CityClients;
 import io.edgebid.client.SiteAccess;
 import io.edgebid.gateway.GatewayConfig;
 import io.edgebid.gateway.GatewayServer;
@@ -67,7 +68,12 @@ public final class GatewayCommand implements Callable<Integer> {
         Path baseDirectory = configFile == null ? Path.of("") : configFile.resolveSibling("");
         ClientConfig city = ClientConfig.read(baseDirectory.resolve(config.clientFile()));
         List<SiteAccess> sites = SiteOptions.readSiteAndWitnesses(city, config.site());
-        try (GatewayServer gateway = new GatewayServer(config, baseDirectory, sites, SecretFiles::readSecret)) {
+        try (GatewayServer gateway = new GatewayServer(
+                config,
+                baseDirectory,
+                sites.getFirst(),
+                transport -> new CityClients(transport, city, sites).createClient(config.site()),
+                SecretFiles::readSecret)) {
             Runtime.getRuntime().addShutdownHook(new Thread(() -> gateway.drainRequests(DRAIN_TIMEOUT)));
             spec.commandLine().getErr().println("Connecting to site " + config.site() + ".");
             CompletableFuture.anyOf(gateway.getReadiness(), gateway.getCompletion())

@@ -91,8 +91,7 @@ public final class SiteOptions {
         List<SiteAccess> sites = new ArrayList<>(List.of(readSite(config, origin)));
         for (ClientConfig.Site entry : config.sites()) {
             // A gateway's host may have only its own site's token.
-            if (origin.failoverWitnesses() != null
-                    && origin.failoverWitnesses().contains(entry.id())
+            if (origin.collectWitnessesByOrigin().values().stream().anyMatch(ids -> ids.contains(entry.id()))
                     && Files.exists(Path.of(entry.tokenFile()))) {
                 sites.add(readSite(config, entry));
             }

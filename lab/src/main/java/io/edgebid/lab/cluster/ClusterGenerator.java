@@ -101,7 +101,8 @@ final class ClusterGenerator {
                                         .apiUrl())
                                 .toList(),
                         directory.getClientTokenFile(role).getFileName().toString(),
-                        site.failoverWitnesses()))
+                        site.failoverWitnesses(),
+                        null))
                 .toList();
         return new ClientConfig(
                 ClientConfig.VERSION,
