@@ -85,6 +85,7 @@ Benchmarks are named after their [shapes](../docs/scenarios.md#generating). `pla
 - [Short inventories, and adding a machine without a city-wide copy](inventory.md)
 - [A site's control over its guests](guests.md)
 - [The last failing seeds](rare-seeds.md)
+- [What a random seed costs](seed-cost.md)
 - [Task isolation](task-isolation.md)
 - [An allow-list for tasks](task-allow-list.md)
 - [Keeping bin/test near ten minutes on two cores](test-time.md)
