@@ -69,7 +69,7 @@ public final class LeaderContext {
         this.node = node;
         this.directory = directory;
         this.site = directory.getSite(node.site()).padMachines(committedLedger.countMachineIndexes(node.site()));
-        this.ledger = committedLedger.copy(site);
+        this.ledger = committedLedger.copy(site, change -> output.addCapacityChange(change));
         this.committedPosition = ledger.getPosition();
         this.random = random;
         this.startNanos = nowNanos;

@@ -1,5 +1,6 @@
 package io.edgebid.core.leader;
 
+import io.edgebid.core.ledger.CapacityChange;
 import io.edgebid.core.model.WorkLimits;
 import io.edgebid.core.proto.Frame;
 import io.edgebid.core.proto.LedgerBatch;
@@ -18,11 +19,12 @@ public final class Output {
     public record NodeFrame(int node, Frame frame) {}
 
     /** {@code logged} omits the unchanged parts of rows. {@code records} has whole rows, which the leader's two ledgers share. */
-    public record Entry(LedgerBatch logged, List<LedgerRecord> records) {}
+    public record Entry(LedgerBatch logged, List<LedgerRecord> records, List<CapacityChange> capacityChanges) {}
 
     private final List<Entry> entries = new ArrayList<>();
     private final LedgerBatch.Builder openEntry = LedgerBatch.newBuilder();
     private final List<LedgerRecord> openRecords = new ArrayList<>();
+    private final List<CapacityChange> openChanges = new ArrayList<>();
     private final SiteMessages siteMessages = new SiteMessages();
     private final List<NodeFrame> nodeFrames = new ArrayList<>();
     private final List<Runnable> callbacks = new ArrayList<>();
@@ -79,6 +81,10 @@ public final class Output {
         openEntryBytes += logged.getSerializedSize();
     }
 
+    void addCapacityChange(CapacityChange change) {
+        openChanges.add(change);
+    }
+
     void requireLeadership() {
         leadershipRequired = true;
     }
@@ -91,7 +97,8 @@ public final class Output {
 
     void closeEntry() {
         if (openEntryBytes > 0) {
-            entries.add(new Entry(openEntry.build(), List.copyOf(openRecords)));
+            entries.add(new Entry(openEntry.build(), List.copyOf(openRecords), List.copyOf(openChanges)));
+            openChanges.clear();
             openRecords.clear();
             openEntry.clear();
             openEntryBytes = 0;

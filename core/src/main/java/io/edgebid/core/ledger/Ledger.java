@@ -130,9 +130,9 @@ public final class Ledger {
         return ledger;
     }
 
-    /** Returns an independent ledger with the same rows and times and the capacity of {@code site}, which reports no changes. */
-    public Ledger copy(Site site) {
-        Ledger copy = new Ledger(site, describeCounters().build(), _ -> {});
+    /** Returns an independent ledger with the same rows and times and the capacity of {@code site}. */
+    public Ledger copy(Site site, Consumer<CapacityChange> copyListener) {
+        Ledger copy = new Ledger(site, describeCounters().build(), copyListener);
         copy.tasks.copyRowsFrom(tasks);
         copy.outcomes.copyRowsFrom(outcomes);
         exportSmallerTables((record, timeNanos) -> copy.apply(record.build(), timeNanos));

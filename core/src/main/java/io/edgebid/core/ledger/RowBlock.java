@@ -6,6 +6,7 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.UnsafeByteOperations;
 import io.edgebid.core.proto.PackedRows;
 import io.edgebid.core.proto.RowBlockHeader;
+import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
@@ -44,7 +45,7 @@ record RowBlock(RowBlockHeader header, ByteString bytes) {
     /** {@link String#hashCode} collides too often on keys that differ in a few characters. */
     static int computeHash(String key) {
         CRC32C checksum = new CRC32C();
-        checksum.update(ByteString.copyFromUtf8(key).toByteArray());
+        checksum.update(key.getBytes(StandardCharsets.UTF_8));
         return (int) checksum.getValue();
     }
 
@@ -62,7 +63,7 @@ record RowBlock(RowBlockHeader header, ByteString bytes) {
 
     /** Returns this block if compression does not shrink it. */
     RowBlock compress() {
-        try (Deflater deflater = new Deflater()) {
+        try (Deflater deflater = new Deflater(Deflater.BEST_SPEED)) {
             deflater.setInput(bytes.toByteArray());
             deflater.finish();
             byte[] buffer = new byte[bytes.size()];

@@ -37,7 +37,7 @@ class LedgerLimitTest {
         }
 
         assertThat(count).isBetween(minCount, maxCount);
-        assertThat(ledger.copy(SITE).getTasks().isFull()).isTrue();
+        assertThat(ledger.copy(SITE, _ -> {}).getTasks().isFull()).isTrue();
         ledger.getTasks().remove("task-" + count);
         assertThat(ledger.getTasks().isFull()).isFalse();
     }

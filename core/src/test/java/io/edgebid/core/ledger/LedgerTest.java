@@ -86,7 +86,8 @@ class LedgerTest {
         Reservation hold = createReservation(1, 0, 1, 0, 0).build();
         ledger.apply(LedgerRecord.newBuilder().setPutReservation(hold).build(), 500);
 
-        assertThat(ledger.copy(SITE).getReservations().getExpiryNanos(hold)).isEqualTo(500 + Timing.HOLD_TIMEOUT);
+        assertThat(ledger.copy(SITE, _ -> {}).getReservations().getExpiryNanos(hold))
+                .isEqualTo(500 + Timing.HOLD_TIMEOUT);
         assertThat(Ledger.restore(SITE, takeSnapshot(), 600, _ -> {})
                         .getReservations()
                         .getExpiryNanos(hold))
@@ -105,7 +106,7 @@ class LedgerTest {
                         LedgerRecord.newBuilder().setPutOutcome(StoredOutcome.getDefaultInstance()))
                 .forEach(record -> ledger.apply(record.build(), 5));
 
-        Ledger copy = ledger.copy(SITE);
+        Ledger copy = ledger.copy(SITE, _ -> {});
 
         assertThat(List.of(copy.getTasks(), copy.getOutcomes()))
                 .usingRecursiveComparison()

@@ -26,7 +26,7 @@ public interface EventLoop {
     /**
      * Runs {@code work}, which may block on the {@link Disk}, beside the loop, and then passes its result to {@code
      * onFinished} on the loop. Whatever it throws is fatal. Calls may overlap and finish in any order, so {@code work}
-     * uses only immutable data and files that nothing else uses meanwhile. The caller limits how many it has pending.
+     * uses only thread-safe data, and files that nothing else uses meanwhile. The caller limits how many it has pending.
      *
      * <p>The default suits a loop whose tasks take no time.
      */

@@ -1,63 +1,43 @@
 package io.edgebid.node.runtime;
 
 import com.google.protobuf.ByteString;
-import com.google.protobuf.Message;
-import com.google.protobuf.Parser;
 import io.edgebid.core.leader.Output;
+import io.edgebid.core.ledger.CapacityChange;
 import io.edgebid.core.ledger.Ledger;
 import io.edgebid.core.model.Site;
 import io.edgebid.core.model.Timing;
+import io.edgebid.core.model.WorkLimits;
 import io.edgebid.core.proto.BlobReference;
-import io.edgebid.core.proto.LedgerBatch;
-import io.edgebid.core.proto.LedgerRecord;
-import io.edgebid.core.proto.LedgerSnapshot;
 import io.edgebid.node.platform.EventLoop;
 import io.edgebid.node.platform.NodeObserver;
-import io.edgebid.node.replication.InapplicableDataException;
 import io.edgebid.node.replication.Replica;
 import io.edgebid.node.replication.SnapshotPart;
-import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.util.ArrayDeque;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.OptionalLong;
-import java.util.Queue;
 import java.util.Set;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
-/** Keeps the committed ledger, and tells its node when it starts and stops leading. */
+/**
+ * Keeps the committed ledger, and tells its node when it starts and stops leading. Only a snapshot or a new leadership waits for
+ * that ledger, so it applies its entries in batches, beside the event loop (journal/dense-bursts.md).
+ */
 final class LedgerReplica implements Replica {
-    /** Nothing waits for a follower's ledger, whereas a commit waits for its acknowledgement (journal/burst-cpu.md). */
-    private static final long FOLLOWER_APPLY_DELAY = Timing.BURST_DURATION;
+    /** For entries that do not fill a batch. */
+    private static final long APPLY_DELAY = Timing.BURST_DURATION;
 
-    /** Bounds the work that a failover or an acknowledgement can wait for. */
-    private static final int MAX_DEFERRED_BYTES = 128 << 10;
-
-    /** All followers apply the same entries at the same time, so a commit would wait for a whole batch. */
-    private static final int SLICE_BYTES = 8 << 10;
-
-    /** Lets the event loop read its sockets between two slices. */
-    private static final long SLICE_INTERVAL = Timing.fromMillis(1);
-
-    private record DeferredEntry(ByteString bytes, OptionalLong appendedNanos) {}
+    /** Beyond this the event loop applies entries too, which bounds the work that a failover can wait for. */
+    private static final int MAX_PENDING_BYTES = 8 * WorkLimits.CHUNK_BYTES;
 
     private final Site site;
     private final EventLoop loop;
     private final NodeObserver observer;
     private final Consumer<Ledger> onGained;
     private final Runnable onLost;
-    private final Queue<DeferredEntry> deferredEntries = new ArrayDeque<>();
-    private final IdentityHashMap<ByteString, List<LedgerRecord>> ownRecordsByEntry = new IdentityHashMap<>();
-    private int deferredBytes;
-    private boolean slicing;
-    private boolean leading;
-    private Ledger ledger;
-    /** When the installed snapshot was taken. Entries from a disk come with it, so they are no younger. */
-    private long snapshotNanos;
-    /** Why {@link #ledger} is undefined until the next snapshot. It is thrown at the log's next call. */
-    private @Nullable InapplicableDataException failure;
+    private final IdentityHashMap<ByteString, Output.Entry> ownEntries = new IdentityHashMap<>();
+    private CommittedLedger committed;
+    private boolean timerScheduled;
+    private boolean applying;
 
     LedgerReplica(Site site, EventLoop loop, NodeObserver observer, Consumer<Ledger> onGained, Runnable onLost) {
         this.site = site;
@@ -65,33 +45,26 @@ final class LedgerReplica implements Replica {
         this.observer = observer;
         this.onGained = onGained;
         this.onLost = onLost;
-        this.snapshotNanos = loop.nanoTime();
-        this.ledger = restoreLedger(Ledger.EMPTY, snapshotNanos);
+        this.committed = new CommittedLedger(site, ByteString.EMPTY, loop.nanoTime());
     }
 
+    /** The result is valid until the current task of the event loop ends. */
     Ledger getLedger() {
-        applyDeferredEntries();
-        throwIfFailed();
-        return ledger;
+        applyEntries(0);
+        return committed.getLedger();
     }
 
-    /** Leaves out the entries that a follower has deferred. */
+    /** Leaves out the pending entries. */
     long getLiveRowBytes() {
-        return ledger.getLiveRowBytes();
+        return committed.getSummary().liveRowBytes();
     }
 
-    /** Unless {@code current}, a follower's view may be {@link #FOLLOWER_APPLY_DELAY} old, which costs nothing. */
+    /** Unless {@code current}, the result may be {@link #APPLY_DELAY} old, which costs nothing. */
     Set<BlobReference> viewBlobs(boolean current) {
         if (current) {
-            applyDeferredEntries();
+            applyEntries(0);
         }
-        return ledger.viewBlobs();
-    }
-
-    private void throwIfFailed() {
-        if (failure != null) {
-            throw failure;
-        }
+        return committed.getSummary().blobs();
     }
 
     @Override
@@ -101,7 +74,11 @@ final class LedgerReplica implements Replica {
 
     @Override
     public int getStateFormatVersion() {
-        return ledger.getFormatVersion();
+        if (committed.getSummary().formatVersion() < Ledger.FORMAT_VERSION) {
+            // A pending entry may raise it.
+            applyEntries(0);
+        }
+        return committed.getSummary().formatVersion();
     }
 
     /**
@@ -110,74 +87,60 @@ final class LedgerReplica implements Replica {
      */
     ByteString encodeBatch(Output.Entry batch) {
         ByteString entry = batch.logged().toByteString();
-        ownRecordsByEntry.put(entry, batch.records());
+        ownEntries.put(entry, batch);
         return entry;
     }
 
     @Override
     public void applyEntry(ByteString entry, OptionalLong appendedNanos) {
-        if (leading) {
-            applyRecords(entry, appendedNanos);
+        Output.Entry own = ownEntries.remove(entry);
+        if (own != null) {
+            // Before any message that depends on them leaves.
+            own.capacityChanges().forEach(this::reportChange);
+        }
+        committed.addEntry(new CommittedLedger.Entry(entry, own == null ? null : own.records(), appendedNanos));
+        applyEntries(MAX_PENDING_BYTES);
+        if (committed.getPendingBytes() >= WorkLimits.CHUNK_BYTES) {
+            startApplying();
+        }
+        if (!timerScheduled) {
+            timerScheduled = true;
+            loop.schedule(APPLY_DELAY, () -> {
+                timerScheduled = false;
+                startApplying();
+            });
+        }
+        committed.throwIfFailed();
+    }
+
+    private void startApplying() {
+        if (applying || committed.getPendingBytes() == 0) {
             return;
         }
-        if (deferredEntries.isEmpty()) {
-            loop.schedule(FOLLOWER_APPLY_DELAY, this::startSlices);
-        }
-        deferredEntries.add(new DeferredEntry(entry, appendedNanos));
-        deferredBytes += entry.size();
-        applyDeferredEntries(MAX_DEFERRED_BYTES);
-        if (deferredBytes > MAX_DEFERRED_BYTES / 2 && !slicing) {
-            slicing = true;
-            loop.schedule(SLICE_INTERVAL, this::applySlice);
-        }
-        throwIfFailed();
+        applying = true;
+        CommittedLedger target = committed;
+        loop.executeInBackground(
+                () -> {
+                    target.applyEntries(0);
+                    return target;
+                },
+                applied -> {
+                    applying = false;
+                    applied.takeChanges(this::reportChange);
+                    // A timer that fired meanwhile has started nothing.
+                    if (!timerScheduled || committed.getPendingBytes() >= WorkLimits.CHUNK_BYTES) {
+                        startApplying();
+                    }
+                });
     }
 
-    private void startSlices() {
-        if (!slicing) {
-            applySlice();
-        }
+    private void applyEntries(int limitBytes) {
+        committed.applyEntries(limitBytes);
+        committed.takeChanges(this::reportChange);
     }
 
-    private void applySlice() {
-        applyDeferredEntries(deferredBytes - SLICE_BYTES);
-        slicing = !deferredEntries.isEmpty();
-        if (slicing) {
-            loop.schedule(SLICE_INTERVAL, this::applySlice);
-        }
-    }
-
-    private void applyDeferredEntries() {
-        applyDeferredEntries(-1);
-    }
-
-    private void applyDeferredEntries(int maxRemainingBytes) {
-        try {
-            while (failure == null && !deferredEntries.isEmpty() && deferredBytes > maxRemainingBytes) {
-                DeferredEntry entry = deferredEntries.remove();
-                deferredBytes -= entry.bytes().size();
-                applyRecords(entry.bytes(), entry.appendedNanos());
-            }
-        } catch (RuntimeException e) {
-            failure = describeFailure("an entry", e);
-        }
-        if (failure != null) {
-            deferredEntries.clear();
-            deferredBytes = 0;
-        }
-    }
-
-    private void applyRecords(ByteString entry, OptionalLong appendedNanos) {
-        List<LedgerRecord> ownRecords = ownRecordsByEntry.remove(entry);
-        for (LedgerRecord record : ownRecords != null
-                ? ownRecords
-                : parse(LedgerBatch.parser(), entry).getRecordsList()) {
-            if (appendedNanos.isPresent()) {
-                ledger.apply(record, appendedNanos.getAsLong());
-            } else {
-                ledger.applyRecovered(record, snapshotNanos);
-            }
-        }
+    private void reportChange(CapacityChange change) {
+        observer.onCapacityChanged(change, loop.nanoTime());
     }
 
     @Override
@@ -192,57 +155,22 @@ final class LedgerReplica implements Replica {
 
     @Override
     public Runnable decodeSnapshot(ByteString snapshot, long takenNanos) {
-        try {
-            Ledger restored = restoreLedger(
-                    snapshot.isEmpty() ? Ledger.EMPTY : parse(LedgerSnapshot.parser(), snapshot), takenNanos);
-            return () -> {
-                applyDeferredEntries();
-                ledger = restored;
-                snapshotNanos = takenNanos;
-                failure = null;
-            };
-        } catch (RuntimeException e) {
-            return () -> {
-                applyDeferredEntries();
-                failure = describeFailure("a snapshot", e);
-                throw failure;
-            };
-        }
-    }
-
-    /** Only for data from another leader or from the disk. A failure on this leader's own entry is a defect. */
-    private static InapplicableDataException describeFailure(String subject, RuntimeException cause) {
-        // The observer's disk error says nothing about the data.
-        if (cause instanceof UncheckedIOException) {
-            throw cause;
-        }
-        return new InapplicableDataException(subject + " failed with " + cause, cause);
+        CommittedLedger restored = new CommittedLedger(site, snapshot, takenNanos);
+        return () -> {
+            applyEntries(0);
+            committed = restored;
+            committed.throwIfFailed();
+        };
     }
 
     @Override
     public void onLeadershipGained() {
-        leading = true;
         onGained.accept(getLedger());
     }
 
     @Override
     public void onLeadershipLost() {
-        leading = false;
-        ownRecordsByEntry.clear();
+        ownEntries.clear();
         onLost.run();
-    }
-
-    private Ledger restoreLedger(LedgerSnapshot snapshot, long nowNanos) {
-        return Ledger.restore(site, snapshot, nowNanos, change -> observer.onCapacityChanged(change, loop.nanoTime()));
-    }
-
-    private static <T extends Message> T parse(Parser<T> parser, ByteString bytes) {
-        try {
-            T message = parser.parseFrom(bytes);
-            LedgerDataValidator.checkValues(message.getDescriptorForType(), bytes);
-            return message;
-        } catch (IOException e) {
-            throw new IllegalStateException("the replicated log contains data that is not a ledger", e);
-        }
     }
 }

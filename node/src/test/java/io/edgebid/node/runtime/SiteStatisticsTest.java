@@ -57,7 +57,7 @@ class SiteStatisticsTest {
                         LedgerRecord.newBuilder().setPutMinimumTerm(701))
                 .forEach(record -> ledger.apply(record.build(), 0));
 
-        assertThat(List.of(ledger, ledger.copy(site)))
+        assertThat(List.of(ledger, ledger.copy(site, _ -> {})))
                 .map(replica -> SiteStatistics.measureLedger(SiteView.getDefaultInstance(), site, replica, 0)
                         .historyId())
                 .containsExactly(700L, 700L);
