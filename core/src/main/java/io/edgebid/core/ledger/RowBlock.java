@@ -6,7 +6,6 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.UnsafeByteOperations;
 import io.edgebid.core.proto.PackedRows;
 import io.edgebid.core.proto.RowBlockHeader;
-import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
@@ -45,7 +44,7 @@ record RowBlock(RowBlockHeader header, ByteString bytes) {
     /** {@link String#hashCode} collides too often on keys that differ in a few characters. */
     static int computeHash(String key) {
         CRC32C checksum = new CRC32C();
-        checksum.update(key.getBytes(StandardCharsets.UTF_8));
+        checksum.update(ByteString.copyFromUtf8(key).toByteArray());
         return (int) checksum.getValue();
     }
 

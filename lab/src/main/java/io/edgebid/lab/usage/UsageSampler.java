@@ -70,10 +70,12 @@ public final class UsageSampler {
                         previous.interrupt();
                         previous.join();
                     }
-                    Path loopFile = CompletableFuture.supplyAsync(UsageSampler::findThreadFile, loop::execute)
-                            .join();
+                    List<Path> loopFiles = loop.listThreads().stream()
+                            .map(loopThread -> CompletableFuture.supplyAsync(UsageSampler::findThreadFile, loopThread)
+                                    .join())
+                            .toList();
                     try (var api = new RandomAccessFile(apiFile.toFile(), "r");
-                            var events = new RandomAccessFile(loopFile.toFile(), "r")) {
+                            var events = new LoopThreadTimes(loopFiles)) {
                         new Sampling(plan, sendCounters, statusReader, api, events).writeSamples();
                     }
                 } catch (InterruptedException _) {
@@ -99,7 +101,7 @@ public final class UsageSampler {
         private final SendCounters sendCounters;
         private final Supplier<NodeStatus> statusReader;
         private final RandomAccessFile apiFile;
-        private final RandomAccessFile loopFile;
+        private final LoopThreadTimes loopThreads;
         private final BitSet cores = KernelCounters.readAllowedCores();
         private final OperatingSystemMXBean system = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
         /** Concurrent collectors report their cycles, which pause nothing, in beans of their own. */
@@ -112,13 +114,13 @@ public final class UsageSampler {
                 SendCounters sendCounters,
                 Supplier<NodeStatus> statusReader,
                 RandomAccessFile apiFile,
-                RandomAccessFile loopFile)
+                LoopThreadTimes loopThreads)
                 throws IOException {
             this.plan = plan;
             this.sendCounters = sendCounters;
             this.statusReader = statusReader;
             this.apiFile = apiFile;
-            this.loopFile = loopFile;
+            this.loopThreads = loopThreads;
         }
 
         void writeSamples() throws IOException, InterruptedException {
@@ -139,7 +141,7 @@ public final class UsageSampler {
         private Map<Counter, Long> takeSample() throws IOException {
             Map<Counter, Long> sample = new EnumMap<>(Counter.class);
             addRoleTimes(sample);
-            KernelCounters.ThreadTimes loopTimes = KernelCounters.readThreadTimes(loopFile);
+            KernelCounters.ThreadTimes loopTimes = loopThreads.readTimes();
             sample.put(Counter.LOOP_RUNNING_NS, loopTimes.runningNanos());
             sample.put(Counter.LOOP_RUNNABLE_NS, loopTimes.runnableNanos());
             sample.put(

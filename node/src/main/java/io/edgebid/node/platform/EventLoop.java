@@ -1,9 +1,11 @@
 package io.edgebid.node.platform;
 
+import java.util.List;
+import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 
-/** The one thread, and the monotonic clock, on which all of a node's logic runs. */
+/** Runs all of a node's logic, one task at a time, and has its monotonic clock. */
 public interface EventLoop {
     /** Returns nanoseconds since an arbitrary moment before the node started: never negative, below 2^61. */
     long nanoTime();
@@ -16,6 +18,11 @@ public interface EventLoop {
     /** Returns the processor time that the loop has used. Called on the loop. The default suits one whose tasks take none. */
     default long getProcessorNanos() {
         return 0;
+    }
+
+    /** Returns the threads that take turns to run this loop. */
+    default List<Executor> listThreads() {
+        return List.of(this::execute);
     }
 
     /** Runs {@code task} after those already queued, never inside this call. Callable from any thread. */

@@ -5,6 +5,7 @@ import io.edgebid.core.proto.Frame;
 import io.edgebid.node.platform.EventLoop;
 import io.edgebid.node.platform.FrameReceiver;
 import io.edgebid.node.platform.Network;
+import io.edgebid.node.transport.MigratingEventLoop;
 import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.Semaphore;
@@ -12,7 +13,7 @@ import java.util.function.Predicate;
 
 /**
  * Connects the network's event loop to the node's. Sockets, TLS, and the encoding and validation of frames then take no
- * time from a leader's decisions (journal/origin-loop.md). The two loops must have the same clock.
+ * time from a busy leader's decisions (journal/origin-loop.md). The two loops must have the same clock.
  */
 final class NetworkBridge {
     /** With this much waiting for the node's loop, the network's stops reading, so that TCP slows the senders down. */
@@ -21,12 +22,12 @@ final class NetworkBridge {
     /** Counted for each frame, for the objects that represent it. */
     private static final int FRAME_OVERHEAD_BYTES = 256;
 
-    private final EventLoop nodeLoop;
+    private final MigratingEventLoop nodeLoop;
     private final LoopMailbox toNetwork;
     private final LoopMailbox toNode;
     private final Semaphore pendingBytes = new Semaphore(MAX_PENDING_BYTES);
 
-    NetworkBridge(EventLoop nodeLoop, EventLoop networkLoop) {
+    NetworkBridge(MigratingEventLoop nodeLoop, EventLoop networkLoop) {
         this.nodeLoop = nodeLoop;
         this.toNetwork = new LoopMailbox(nodeLoop, networkLoop);
         this.toNode = new LoopMailbox(networkLoop, nodeLoop);
@@ -58,7 +59,7 @@ final class NetworkBridge {
                 int byteCount = frame.getSerializedSize() + FRAME_OVERHEAD_BYTES;
                 if (!pendingBytes.tryAcquire(byteCount)) {
                     toNode.flushTasks();
-                    pendingBytes.acquireUninterruptibly(byteCount);
+                    nodeLoop.blockNetworkThread(() -> pendingBytes.acquireUninterruptibly(byteCount));
                 }
                 toNode.sendTask(() -> {
                     pendingBytes.release(byteCount);

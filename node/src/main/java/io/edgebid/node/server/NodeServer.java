@@ -18,6 +18,7 @@ import io.edgebid.node.http.ApiServer;
 import io.edgebid.node.http.ApiWarmUp;
 import io.edgebid.node.http.LogRoutes;
 import io.edgebid.node.metrics.NodeMetrics;
+import io.edgebid.node.platform.EventLoop;
 import io.edgebid.node.platform.JitWarmUp;
 import io.edgebid.node.platform.Network;
 import io.edgebid.node.platform.NodeObserver;
@@ -29,6 +30,7 @@ import io.edgebid.node.runtime.NodeStatus;
 import io.edgebid.node.state.ChunkFormat;
 import io.edgebid.node.state.StatePlatform;
 import io.edgebid.node.state.StateService;
+import io.edgebid.node.transport.MigratingEventLoop;
 import io.edgebid.node.transport.NettyEventLoop;
 import io.edgebid.node.transport.SystemdNotifier;
 import io.edgebid.node.transport.Transport;
@@ -73,12 +75,13 @@ public final class NodeServer {
 
     private static final long MAX_STATE_STORE_BYTES = 16L << 30;
 
-    /** With fewer, a thread for the network would add a wake-up to each frame, and run in turns with the others. */
+    /** With fewer, a thread for the network would only run in turns with the others. */
     private static final int MIN_NETWORK_LOOP_PROCESSOR_COUNT = 3;
 
     private final ResolvedConfig config;
     private final NodeId id;
-    private final NettyEventLoop loop;
+    private final EventLoop loop;
+    private final NettyEventLoop nodeThread;
     private final NettyEventLoop networkLoop;
     private final @Nullable NetworkBridge networkBridge;
     private final NettyEventLoop apiLoop;
@@ -107,13 +110,20 @@ public final class NodeServer {
         id = config.settings().id();
         String unitDigest = UnitFile.readRunningDigest(config.file(), System.getenv());
         loaded = LoadedConfig.load(config, unitDigest);
-        loop = new NettyEventLoop(fatalErrorHandler);
-        boolean bridged = Runtime.getRuntime().availableProcessors() >= MIN_NETWORK_LOOP_PROCESSOR_COUNT;
-        networkLoop = bridged ? loop.createSibling("network-loop") : loop;
-        networkBridge = bridged ? new NetworkBridge(loop, networkLoop) : null;
+        nodeThread = new NettyEventLoop(fatalErrorHandler);
+        if (Runtime.getRuntime().availableProcessors() >= MIN_NETWORK_LOOP_PROCESSOR_COUNT) {
+            networkLoop = nodeThread.createSibling("network-loop");
+            MigratingEventLoop migrating = new MigratingEventLoop(networkLoop, nodeThread);
+            loop = migrating;
+            networkBridge = new NetworkBridge(migrating, networkLoop);
+        } else {
+            networkLoop = nodeThread;
+            loop = nodeThread;
+            networkBridge = null;
+        }
         apiLoop = new NettyEventLoop("api-loop", fatalErrorHandler);
         stateLoop = new NettyEventLoop("state-loop", fatalErrorHandler);
-        systemd = new SystemdNotifier(loop, System.getenv());
+        systemd = new SystemdNotifier(loop, nodeThread, System.getenv());
         plugin = NodePlugin.load(config, loop);
         settings = plugin.overrideSettings(config.settings());
         transport = new Transport(
@@ -242,12 +252,9 @@ public final class NodeServer {
             // Links the lambdas of a health check, which clients send in a burst. That compiles dozens of methods.
             bridge.readNode(() -> true, _ -> {});
         });
+        loop.listThreads().forEach(thread -> thread.execute(this::labelLogLines));
         loop.execute(() -> {
-            labelLogLines();
-            executeOnNetwork(() -> {
-                labelLogLines();
-                transport.keepConnected(List.of());
-            });
+            executeOnNetwork(() -> transport.keepConnected(List.of()));
             node.start();
             BackupRequests backups = new BackupRequests(
                     dataDirectory.getLogDirectory(),
@@ -293,7 +300,7 @@ public final class NodeServer {
     private void closeResources() throws InterruptedException, IOException {
         FutureTask<Boolean> closing = new FutureTask<>(() -> {
             networkLoop.close();
-            loop.close();
+            nodeThread.close();
             apiLoop.close();
             stateLoop.close();
             dataDirectory.close();

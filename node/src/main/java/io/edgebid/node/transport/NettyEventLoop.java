@@ -25,6 +25,7 @@ import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.SynchronousQueue;
@@ -121,8 +122,12 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
 
     @Override
     public <T> void executeInBackground(Supplier<T> work, Consumer<T> onFinished) {
+        executeInBackground(work, onFinished, this::execute);
+    }
+
+    <T> void executeInBackground(Supplier<T> work, Consumer<T> onFinished, Executor callerLoop) {
         var _ = CompletableFuture.supplyAsync(work, backgroundExecutor)
-                .whenComplete((result, error) -> execute(() -> {
+                .whenComplete((result, error) -> callerLoop.execute(() -> {
                     if (error == null) {
                         onFinished.accept(result);
                     } else {
@@ -133,9 +138,13 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
 
     @Override
     public void executeLogWrite(Runnable write, Runnable onFinished) {
+        executeLogWrite(write, onFinished, this::execute);
+    }
+
+    void executeLogWrite(Runnable write, Runnable onFinished, Executor callerLoop) {
         logExecutor.execute(() -> {
             runTask(write);
-            execute(onFinished);
+            callerLoop.execute(onFinished);
         });
     }
 

@@ -1,5 +1,6 @@
 package io.edgebid.node.transport;
 
+import io.edgebid.node.platform.EventLoop;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelFuture;
@@ -23,13 +24,15 @@ public final class SystemdNotifier {
     private static final long READINESS_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
     private static final int PINGS_PER_TIMEOUT = 4;
 
-    private final NettyEventLoop loop;
+    private final EventLoop loop;
+    private final NettyEventLoop socketLoop;
     private final DomainSocketAddress address;
 
     private final long pingIntervalNanos;
 
-    public SystemdNotifier(NettyEventLoop loop, Map<String, String> environment) {
+    public SystemdNotifier(EventLoop loop, NettyEventLoop socketLoop, Map<String, String> environment) {
         this.loop = loop;
+        this.socketLoop = socketLoop;
         // A leading @ means the abstract namespace.
         address = new DomainSocketAddress(
                 environment.getOrDefault("NOTIFY_SOCKET", "").replaceFirst("^@", "\0"));
@@ -76,7 +79,7 @@ public final class SystemdNotifier {
             return;
         }
         ChannelFuture connecting = new Bootstrap()
-                .group(loop.createBootstrap().config().group())
+                .group(socketLoop.createBootstrap().config().group())
                 .channel(EpollDomainDatagramChannel.class)
                 .handler(new ChannelInboundHandlerAdapter())
                 .connect(address);

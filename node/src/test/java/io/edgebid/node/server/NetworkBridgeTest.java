@@ -7,6 +7,7 @@ import io.edgebid.core.model.NodeId;
 import io.edgebid.core.proto.Frame;
 import io.edgebid.node.platform.FrameReceiver;
 import io.edgebid.node.platform.Network;
+import io.edgebid.node.transport.MigratingEventLoop;
 import io.edgebid.node.transport.NettyEventLoop;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -28,8 +29,9 @@ class NetworkBridgeTest implements FrameReceiver, Network {
             .setReplication(ByteString.copyFrom(new byte[1 << 20]))
             .build();
 
-    private final NettyEventLoop nodeLoop = new NettyEventLoop(Throwable::printStackTrace);
-    private final NettyEventLoop networkLoop = nodeLoop.createSibling("network-loop");
+    private final NettyEventLoop nodeThread = new NettyEventLoop(Throwable::printStackTrace);
+    private final NettyEventLoop networkLoop = nodeThread.createSibling("network-loop");
+    private final MigratingEventLoop nodeLoop = new MigratingEventLoop(networkLoop, nodeThread);
     private final NetworkBridge bridge = new NetworkBridge(nodeLoop, networkLoop);
     private final FrameReceiver receiver = bridge.wrapReceiver(this, VALID_FRAME::equals);
     private final BlockingQueue<String> events = new LinkedBlockingQueue<>();
@@ -40,7 +42,7 @@ class NetworkBridgeTest implements FrameReceiver, Network {
     void closeLoops() {
         resumed.complete(true);
         networkLoop.close();
-        nodeLoop.close();
+        nodeThread.close();
     }
 
     @Test
@@ -61,7 +63,7 @@ class NetworkBridgeTest implements FrameReceiver, Network {
         int frameCount = 3 * NetworkBridge.MAX_PENDING_BYTES / LARGE_FRAME.getSerializedSize();
         AtomicInteger readCount = new AtomicInteger();
         CompletableFuture<Thread> networkThread = new CompletableFuture<>();
-        nodeLoop.execute(resumed::join);
+        nodeThread.execute(resumed::join);
 
         networkLoop.execute(() -> {
             networkThread.complete(Thread.currentThread());
@@ -84,7 +86,7 @@ class NetworkBridgeTest implements FrameReceiver, Network {
 
     @Test
     void tellsTheTransportHowLongAFrameHasWaited() throws InterruptedException {
-        networkLoop.execute(resumed::join);
+        networkLoop.execute(() -> nodeLoop.blockNetworkThread(resumed::join));
         Network network = bridge.wrapNetwork(this);
         CompletableFuture.runAsync(() -> network.send(PEER, VALID_FRAME), nodeLoop::execute)
                 .join();

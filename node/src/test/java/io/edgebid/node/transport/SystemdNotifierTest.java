@@ -35,7 +35,7 @@ class SystemdNotifierTest {
         try (NettyEventLoop loop = new NettyEventLoop(error -> states.add(error.toString()))) {
             bindReceiver(loop, socket.replace('@', '\0'));
             SystemdNotifier notifier =
-                    new SystemdNotifier(loop, Map.of("NOTIFY_SOCKET", socket, "WATCHDOG_USEC", "200000"));
+                    new SystemdNotifier(loop, loop, Map.of("NOTIFY_SOCKET", socket, "WATCHDOG_USEC", "200000"));
 
             loop.execute(() -> notifier.start(ready::get));
             for (int index = 0; index < 3; index++) {
