@@ -67,7 +67,7 @@ public final class Evictions {
     private int backgroundWindow = WorkLimits.MIN_BACKGROUND_MOVE_COUNT;
 
     private long lastEvictionNanos = Timing.NEVER;
-    /** The open evictions that were overdue at the latest tick. */
+    /** The open evictions that were overdue when they were last counted. */
     private int overdueCount;
 
     public Evictions(LeaderContext context, PeerTable peers, MoveScheduler scheduler, ExecutionSupervisor supervisor) {
@@ -117,19 +117,32 @@ public final class Evictions {
                             && !isLeaving(reservation));
         });
         failures.keySet().removeIf(key -> reservations.findByHoldId(key.holdId()) == null);
-        int openCount = openByHoldId.size();
-        openByHoldId.keySet().removeIf(holdId -> reservations.findByHoldId(holdId) == null);
-        growWindow(openCount - openByHoldId.size());
+        removeFinishedEvictions();
         new LinkedHashMap<>(openByHoldId).forEach((holdId, open) -> {
             if (isOverdue(open) && !isLeaving(requireNonNull(reservations.findByHoldId(holdId)))) {
                 recordFailure(holdId, RefusalReason.REFUSAL_REASON_SITE_UNREACHABLE);
             }
         });
-        overdueCount =
-                (int) openByHoldId.values().stream().filter(this::isOverdue).count();
+        countOverdueEvictions();
         if (context.getAge(lastEvictionNanos) > Timing.BURST_DURATION) {
             backgroundWindow = WorkLimits.MIN_BACKGROUND_MOVE_COUNT;
         }
+    }
+
+    /** Frees the window of the evictions whose tasks have left, without waiting for the next tick. */
+    void refreshWindow() {
+        removeFinishedEvictions();
+        countOverdueEvictions();
+    }
+
+    private void removeFinishedEvictions() {
+        int openCount = openByHoldId.size();
+        openByHoldId.keySet().removeIf(holdId -> reservations.findByHoldId(holdId) == null);
+        growWindow(openCount - openByHoldId.size());
+    }
+
+    private void countOverdueEvictions() {
+        overdueCount = (int) openByHoldId.values().stream().filter(this::isOverdue).count();
     }
 
     /** {@code leaving} are the tasks that the choice can count on to leave anyway. */

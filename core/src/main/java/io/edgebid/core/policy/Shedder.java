@@ -1,5 +1,6 @@
 package io.edgebid.core.policy;
 
+import io.edgebid.core.model.WorkLimits;
 import io.edgebid.core.host.ExecutionSupervisor;
 import io.edgebid.core.leader.LeaderContext;
 import io.edgebid.core.ledger.Capacity;
@@ -44,6 +45,7 @@ public final class Shedder {
     private final Queue<Long> plannedEvictions = new ArrayDeque<>();
 
     private DuplicateUsage plannedDuplicates = new DuplicateUsage(List.of(), Resources.ZERO);
+    private boolean refillScheduled;
 
     public Shedder(
             LeaderContext context,
@@ -125,6 +127,23 @@ public final class Shedder {
         } else if (!plannedEvictions.isEmpty()) {
             continuePlan(afterEach);
         }
+        scheduleRefill(afterEach);
+    }
+
+    /** A move takes less than a tick, so a window that only ticks refilled would leave a large site idle between them. */
+    private void scheduleRefill(Runnable afterEach) {
+        if (refillScheduled || plannedEvictions.isEmpty()) {
+            return;
+        }
+        refillScheduled = true;
+        context.schedule(2 * WorkLimits.TIME_SLICE, () -> {
+            refillScheduled = false;
+            evictions.refreshWindow();
+            if (evictions.areSucceeding() && evictions.canStartBackground()) {
+                continuePlan(afterEach);
+            }
+            scheduleRefill(afterEach);
+        });
     }
 
     private void planEvictions(boolean mayBeAboveHigh, Runnable afterEach) {
