@@ -120,6 +120,8 @@ Benchmarks are named after their [shapes](../docs/scenarios.md#generating). `pla
 - [Rolling out a new version](rollouts.md)
 - [A server's JVM](server-jvm.md)
 - [An origin's event loop](origin-loop.md)
+- [The threads on a request's path](thread-handoffs.md)
+- [Thousands of moves at once from one origin](dense-bursts.md)
 - [Six voters, five voters, and racks](six-voters.md)
 - [What six voters cost for each commit](deferred-followers.md)
 - [Readiness does not wait for a new voter's large states (no bug found)](readiness-and-new-voters.md)

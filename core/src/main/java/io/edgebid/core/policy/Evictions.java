@@ -142,7 +142,8 @@ public final class Evictions {
     }
 
     private void countOverdueEvictions() {
-        overdueCount = (int) openByHoldId.values().stream().filter(this::isOverdue).count();
+        overdueCount =
+                (int) openByHoldId.values().stream().filter(this::isOverdue).count();
     }
 
     /** {@code leaving} are the tasks that the choice can count on to leave anyway. */

@@ -1,6 +1,5 @@
 package io.edgebid.core.policy;
 
-import io.edgebid.core.model.WorkLimits;
 import io.edgebid.core.host.ExecutionSupervisor;
 import io.edgebid.core.leader.LeaderContext;
 import io.edgebid.core.ledger.Capacity;
@@ -9,6 +8,7 @@ import io.edgebid.core.ledger.ReservationTable;
 import io.edgebid.core.model.Resources;
 import io.edgebid.core.model.TableIds;
 import io.edgebid.core.model.Timing;
+import io.edgebid.core.model.WorkLimits;
 import io.edgebid.core.negotiation.CapacityPolicy;
 import io.edgebid.core.origin.Origin;
 import io.edgebid.core.origin.Placements;
