@@ -242,3 +242,13 @@ Every run placed 100% without a violation, and origins' leaders waited for a cor
 | Wait p50 | 137; 123; 125 | 124; 159; 131 |
 | Wait p99 | 285; 310; 265 | 296; 662; 257 |
 | Gap p99 | 134; 133; 107 | 126; 328; 109 |
+
+## Question for several hosts: what do the hosts do to a run?
+
+Is the stolen time caused by our own load, by the rate of wake-ups or by a host's size? Where do the 3 ms of a round trip go? One host has neither the tunnel nor a sample of hypervisors.
+Ten hosts of 8 cores and ten of 2 run synthetic loads in step: computing, short wake-ups, and small messages over the tunnel or loopback, each with and without a polling thread of idle priority on every core.
+
+## Question for several hosts: which layout is fair?
+
+With a site's nodes on different hosts, every commit and every command to a worker crosses the tunnel, which a site's switch would not cost. With all on one host, they share its 8 cores and its stalls.
+`--shape metro --sites 16 --origins 3 --requests 4500` runs on 16 hosts in three layouts, with and without polling.

@@ -79,7 +79,7 @@ public final class ClusterCommand {
 
     @Command(
             name = "init",
-            description = "Generates one directory per host, with each site's voters on different hosts.",
+            description = "Generates one directory per host.",
             footer = {"%nExample:", INIT_EXAMPLE})
     void generateHosts(
             @Option(names = "--city", required = true, paramLabel = "FILE", description = "The city.json.")
@@ -111,10 +111,24 @@ public final class ClusterCommand {
                             paramLabel = "PORT",
                             description = "Default: ${DEFAULT-VALUE}.")
                     int lastPort,
+            @Option(
+                            names = "--group",
+                            defaultValue = "none",
+                            paramLabel = "NAME",
+                            description =
+                                    "'site' puts all nodes of a site on one host. Default: none, which gives its voters different hosts.")
+                    HostLayout.Grouping grouping,
+            @Option(
+                            names = "--network-rtt-ms",
+                            defaultValue = "0",
+                            paramLabel = "MS",
+                            description =
+                                    "The least round trip between two hosts. It is subtracted from the delay injected between them.")
+                    double networkRttMs,
             @Mixin ClusterOptions clusterOptions,
             @Mixin OutputOptions outputOptions)
             throws IOException {
-        new HostLayout(hosts, listenHost, firstPort, lastPort)
+        new HostLayout(hosts, listenHost, firstPort, lastPort, grouping, networkRttMs)
                 .writeDirectories(clusterOptions.createSpec(City.read(cityFile)), directory);
         outputOptions.printResult(
                 describeDirectory(directory),

@@ -6,6 +6,7 @@ import io.edgebid.core.model.NodeId;
 import io.edgebid.core.model.Site;
 import io.edgebid.install.FileTrees;
 import io.edgebid.install.NodeAddress;
+import io.edgebid.lab.emulation.EmulationFiles;
 import io.edgebid.node.config.TokenFile;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -21,13 +22,32 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Spreads a city over several hosts. Nodes are assigned round robin, so a site's voters, which are consecutive, get
- * different hosts.
+ * Assigns a city's nodes to several hosts.
  *
  * @param hosts the names or addresses at which the hosts reach each other
  * @param listenHost the address that nodes listen on; null for their host's
+ * @param networkRttMs the least round trip between two hosts, which is subtracted from the delay injected between them
  */
-public record HostLayout(List<String> hosts, @Nullable String listenHost, int firstPort, int lastPort) {
+public record HostLayout(
+        List<String> hosts,
+        @Nullable String listenHost,
+        int firstPort,
+        int lastPort,
+        Grouping grouping,
+        double networkRttMs) {
+
+    /** Which nodes share a host. journal/full-size-runs.md compares them. */
+    public enum Grouping {
+        /** Round robin, so a site's voters get different hosts, and it survives the loss of one. */
+        NONE,
+        /** All nodes of a site. For hosts whose network is slower than a site's switch. */
+        SITE,
+        VOTERS
+    }
+
+    public HostLayout(List<String> hosts, @Nullable String listenHost, int firstPort, int lastPort) {
+        this(hosts, listenHost, firstPort, lastPort, Grouping.NONE, 0);
+    }
 
     public HostLayout {
         hosts = List.copyOf(hosts);
@@ -39,6 +59,9 @@ public record HostLayout(List<String> hosts, @Nullable String listenHost, int fi
                 .forEach(host -> NodeAddress.checkHost("a host", host));
         ApiLimits.checkRange("the first port", firstPort, 1, NodeAddress.MAX_PORT);
         ApiLimits.checkRange("the last port", lastPort, firstPort, NodeAddress.MAX_PORT);
+        if (!(networkRttMs >= 0 && Double.isFinite(networkRttMs))) {
+            throw new IllegalArgumentException("the network's round trip must be at least 0 ms, got " + networkRttMs);
+        }
     }
 
     /** Writes the whole city's manifest to {@code root}, and each host's cluster directory to {@code hosts/HOST}. */
@@ -46,29 +69,78 @@ public record HostLayout(List<String> hosts, @Nullable String listenHost, int fi
         if (!FileTrees.isMissingOrEmpty(root)) {
             throw new IllegalArgumentException(root + " must be a new or empty directory");
         }
-        List<NodeId> nodes = orderNodes(spec.directory());
-        int portCount = Math.ceilDiv(nodes.size(), hosts.size()) * NodeAddress.PORTS_PER_NODE;
+        Map<String, List<NodeId>> nodesByHost = switch (grouping) {
+            case NONE -> spreadNodes(spec.directory());
+            case SITE -> groupSites(spec.directory());
+            case VOTERS -> groupVoters(spec.directory());
+        };
+        int portCount = NodeAddress.PORTS_PER_NODE
+                * nodesByHost.values().stream().mapToInt(List::size).max().orElseThrow();
         if (firstPort + portCount - 1 > lastPort) {
             throw new IllegalArgumentException(
                     "each host needs %d ports, got the range %d to %d".formatted(portCount, firstPort, lastPort));
         }
         Map<NodeId, NodeAddress> addresses = new HashMap<>();
-        Map<String, List<NodeId>> nodesByHost = new HashMap<>();
-        for (int index = 0; index < nodes.size(); index++) {
-            String host = hosts.get(index % hosts.size());
-            int port = firstPort + index / hosts.size() * NodeAddress.PORTS_PER_NODE;
-            addresses.put(
-                    nodes.get(index),
-                    NodeAddress.ofConsecutivePorts(
-                            host, listenHost == null ? spec.getListenHost(host) : listenHost, port));
-            nodesByHost.computeIfAbsent(host, _ -> new ArrayList<>()).add(nodes.get(index));
-        }
+        nodesByHost.forEach((host, nodes) -> {
+            for (int index = 0; index < nodes.size(); index++) {
+                addresses.put(
+                        nodes.get(index),
+                        NodeAddress.ofConsecutivePorts(
+                                host,
+                                listenHost == null ? spec.getListenHost(host) : listenHost,
+                                firstPort + index * NodeAddress.PORTS_PER_NODE));
+            }
+        });
         ClusterGenerator generator = new ClusterGenerator(spec, addresses, TokenFile.generateToken());
         for (Map.Entry<String, List<NodeId>> host : nodesByHost.entrySet()) {
-            generator.writeHost(ClusterDirectory.create(root.resolve("hosts", host.getKey())), host.getValue());
+            ClusterDirectory directory = ClusterDirectory.create(root.resolve("hosts", host.getKey()));
+            generator.writeHost(directory, host.getValue());
+            EmulationFiles.writeNetworkRtt(directory.getEmulationDirectory(), networkRttMs);
         }
         generator.writeClientFiles(new ClusterDirectory(root));
         generator.createManifest(spec.directory().listNodes()).write(root);
+    }
+
+    /** Gives each site, from the largest, to the host with the fewest nodes. */
+    private Map<String, List<NodeId>> groupSites(Directory directory) {
+        Map<String, List<NodeId>> nodesByHost = new HashMap<>();
+        List<Site> largestFirst = directory.getSites().stream()
+                .sorted(Comparator.comparingInt(site -> -site.listNodes().size()))
+                .toList();
+        for (Site site : largestFirst) {
+            String host = Collections.min(
+                    hosts,
+                    Comparator.comparingInt(
+                            name -> nodesByHost.getOrDefault(name, List.of()).size()));
+            List<NodeId> nodes = nodesByHost.computeIfAbsent(host, _ -> new ArrayList<>());
+            site.listNodes().forEach(index -> nodes.add(new NodeId(site.id(), index)));
+        }
+        return nodesByHost;
+    }
+
+    private Map<String, List<NodeId>> groupVoters(Directory directory) {
+        Map<String, List<NodeId>> nodesByHost = new HashMap<>();
+        int siteCount = 0;
+        int workerCount = 0;
+        for (Site site : directory.getSites()) {
+            for (int index : site.listNodes()) {
+                int position = io.edgebid.node.replication.GroupSize.listFirstVoters(site).contains(index) ? siteCount : workerCount++;
+                nodesByHost.computeIfAbsent(hosts.get(position % hosts.size()), _ -> new ArrayList<>()).add(new NodeId(site.id(), index));
+            }
+            siteCount++;
+        }
+        return nodesByHost;
+    }
+
+    private Map<String, List<NodeId>> spreadNodes(Directory directory) {
+        List<NodeId> nodes = orderNodes(directory);
+        Map<String, List<NodeId>> nodesByHost = new HashMap<>();
+        for (int index = 0; index < nodes.size(); index++) {
+            nodesByHost
+                    .computeIfAbsent(hosts.get(index % hosts.size()), _ -> new ArrayList<>())
+                    .add(nodes.get(index));
+        }
+        return nodesByHost;
     }
 
     /**

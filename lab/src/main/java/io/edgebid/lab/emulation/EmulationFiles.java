@@ -24,6 +24,7 @@ import java.util.stream.Stream;
 public final class EmulationFiles {
     private static final String LINKS_FILE = "links.json";
     private static final String HARDWARE_FILE = "hardware.json";
+    private static final String NETWORK_RTT_FILE = "network-rtt-ms.json";
     private static final String FAULTS_FILE = "faults.json";
     private static final String REVISION_FILE = "revision";
 
@@ -51,6 +52,11 @@ public final class EmulationFiles {
 
     public static void writeHardware(Path directory, List<SiteHardware> sites) {
         writeDurably(directory.resolve(HARDWARE_FILE), sites);
+    }
+
+    /** {@code rttMs} is the least round trip of the real network to any other host. */
+    public static void writeNetworkRtt(Path directory, double rttMs) {
+        writeDurably(directory.resolve(NETWORK_RTT_FILE), rttMs);
     }
 
     /** Without SYNC, a power loss can leave {@code file} empty, and then no node starts. */
@@ -95,6 +101,12 @@ public final class EmulationFiles {
                 .filter(hardware -> hardware.site().equals(site))
                 .findFirst()
                 .orElse(SiteHardware.createUnlimited(site));
+    }
+
+    /** Returns half of what {@link #writeNetworkRtt} wrote, or 0. */
+    long readNetworkDelayNanos() {
+        Path file = directory.resolve(NETWORK_RTT_FILE);
+        return Files.exists(file) ? Math.round(JsonFiles.read(file, Double.class) * 1e6 / 2) : 0;
     }
 
     Backlog openUplinkBacklog(String site) throws IOException {

@@ -10,6 +10,7 @@ import java.util.Deque;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.function.ToLongFunction;
 import java.util.random.RandomGenerator;
 
 /** Applies a {@link LinkModel} to one real node: drops frames at both ends of a cut, and delays them at the receiver. */
@@ -21,12 +22,24 @@ public final class LinkEmulator implements LinkInterceptor {
     private final EventLoop loop;
     private final EmulationFiles files;
     private final boolean sharedClock;
+    private final ToLongFunction<NodeId> networkDelayNanos;
     private final LinkModel links;
     private LinkFaults appliedFaults = LinkFaults.NONE;
     private final RandomGenerator random = new SplittableRandom();
     private final Map<NodeId, Deque<DelayedFrame>> delayedFramesBySender = new HashMap<>();
 
     public LinkEmulator(NodeId self, EventLoop loop, EmulationFiles files, boolean sharedClock) {
+        this(self, loop, files, sharedClock, _ -> 0);
+    }
+
+    /** {@code networkDelayNanos} gives the part of the delay from a sender that the real network has already caused. */
+    LinkEmulator(
+            NodeId self,
+            EventLoop loop,
+            EmulationFiles files,
+            boolean sharedClock,
+            ToLongFunction<NodeId> networkDelayNanos) {
+        this.networkDelayNanos = networkDelayNanos;
         this.self = self;
         this.loop = loop;
         this.files = files;
@@ -57,7 +70,8 @@ public final class LinkEmulator implements LinkInterceptor {
         // A wait in the sender's process precedes that delay, although the arrival time excludes it.
         long queueingNanos = sharedClock ? 0 : Math.clamp(-sentNanos, 0, Math.max(0, loop.nanoTime() - arrivalNanos));
         long startNanos = sharedClock ? Math.min(sentNanos, nowNanos) : arrivalNanos + queueingNanos - clockOffsetNanos;
-        long dueNanos = startNanos + model.drawDelayNanos(self.site(), sender.site(), random);
+        long delayNanos = model.drawDelayNanos(self.site(), sender.site(), random);
+        long dueNanos = startNanos + Math.max(0, delayNanos - networkDelayNanos.applyAsLong(sender));
         Deque<DelayedFrame> queue = delayedFramesBySender.computeIfAbsent(sender, _ -> new ArrayDeque<>());
         if (queue.isEmpty() && dueNanos <= nowNanos) {
             receiver.receive(sender, frame, dueNanos + clockOffsetNanos - queueingNanos);

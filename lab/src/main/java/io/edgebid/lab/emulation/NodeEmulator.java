@@ -14,6 +14,7 @@ import java.net.InetSocketAddress;
 import java.nio.channels.DatagramChannel;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.Random;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -43,7 +44,19 @@ public final class NodeEmulator implements EmulatedDisk.Environment {
 
     /** A shared clock would hide the real link's queue, which the state store must see. */
     public LinkInterceptor createInterceptor(EventLoop loop, boolean forStates) {
-        return new LinkEmulator(id, loop, files, singleHost && !forStates);
+        long networkDelayNanos = files.readNetworkDelayNanos();
+        String ownHost = getHost(id);
+        return new LinkEmulator(
+                id,
+                loop,
+                files,
+                singleHost && !forStates,
+                sender -> networkDelayNanos == 0 || Objects.equals(ownHost, getHost(sender)) ? 0 : networkDelayNanos);
+    }
+
+    private @Nullable String getHost(NodeId node) {
+        var peer = config.peers().get(node);
+        return peer == null ? null : peer.address().getHostString();
     }
 
     public Disk wrapDisk(Disk disk) {
