@@ -112,12 +112,9 @@ public final class ClusterCommand {
                             description = "Default: ${DEFAULT-VALUE}.")
                     int lastPort,
             @Option(
-                            names = "--group",
-                            defaultValue = "none",
-                            paramLabel = "NAME",
-                            description =
-                                    "'site' puts all nodes of a site on one host. Default: none, which gives its voters different hosts.")
-                    HostLayout.Grouping grouping,
+                            names = "--group-voters",
+                            description = "Put each site's voters on one host, instead of different ones.")
+                    boolean groupsVoters,
             @Option(
                             names = "--network-rtt-ms",
                             defaultValue = "0",
@@ -128,7 +125,7 @@ public final class ClusterCommand {
             @Mixin ClusterOptions clusterOptions,
             @Mixin OutputOptions outputOptions)
             throws IOException {
-        new HostLayout(hosts, listenHost, firstPort, lastPort, grouping, networkRttMs)
+        new HostLayout(hosts, listenHost, firstPort, lastPort, groupsVoters, networkRttMs)
                 .writeDirectories(clusterOptions.createSpec(City.read(cityFile)), directory);
         outputOptions.printResult(
                 describeDirectory(directory),

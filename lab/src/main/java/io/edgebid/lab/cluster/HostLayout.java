@@ -8,6 +8,7 @@ import io.edgebid.install.FileTrees;
 import io.edgebid.install.NodeAddress;
 import io.edgebid.lab.emulation.EmulationFiles;
 import io.edgebid.node.config.TokenFile;
+import io.edgebid.node.replication.GroupSize;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -22,10 +23,12 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Assigns a city's nodes to several hosts.
+ * Assigns a city's nodes to several hosts, round robin, so a site's voters, which are consecutive, get different hosts.
  *
  * @param hosts the names or addresses at which the hosts reach each other
  * @param listenHost the address that nodes listen on; null for their host's
+ * @param groupsVoters a site's voters share a host instead. If the hosts' network is slower than a site's switch, that
+ *     takes it out of every commit. It is off by default, since the site then fails with that host (journal/full-size-runs.md)
  * @param networkRttMs the least round trip between two hosts, which is subtracted from the delay injected between them
  */
 public record HostLayout(
@@ -33,20 +36,11 @@ public record HostLayout(
         @Nullable String listenHost,
         int firstPort,
         int lastPort,
-        Grouping grouping,
+        boolean groupsVoters,
         double networkRttMs) {
 
-    /** Which nodes share a host. journal/full-size-runs.md compares them. */
-    public enum Grouping {
-        /** Round robin, so a site's voters get different hosts, and it survives the loss of one. */
-        NONE,
-        /** All nodes of a site. For hosts whose network is slower than a site's switch. */
-        SITE,
-        VOTERS
-    }
-
     public HostLayout(List<String> hosts, @Nullable String listenHost, int firstPort, int lastPort) {
-        this(hosts, listenHost, firstPort, lastPort, Grouping.NONE, 0);
+        this(hosts, listenHost, firstPort, lastPort, /* groupsVoters= */ false, 0);
     }
 
     public HostLayout {
@@ -69,11 +63,7 @@ public record HostLayout(
         if (!FileTrees.isMissingOrEmpty(root)) {
             throw new IllegalArgumentException(root + " must be a new or empty directory");
         }
-        Map<String, List<NodeId>> nodesByHost = switch (grouping) {
-            case NONE -> spreadNodes(spec.directory());
-            case SITE -> groupSites(spec.directory());
-            case VOTERS -> groupVoters(spec.directory());
-        };
+        Map<String, List<NodeId>> nodesByHost = assignNodes(spec.directory());
         int portCount = NodeAddress.PORTS_PER_NODE
                 * nodesByHost.values().stream().mapToInt(List::size).max().orElseThrow();
         if (firstPort + portCount - 1 > lastPort) {
@@ -101,46 +91,30 @@ public record HostLayout(
         generator.createManifest(spec.directory().listNodes()).write(root);
     }
 
-    /** Gives each site, from the largest, to the host with the fewest nodes. */
-    private Map<String, List<NodeId>> groupSites(Directory directory) {
+    private Map<String, List<NodeId>> assignNodes(Directory directory) {
         Map<String, List<NodeId>> nodesByHost = new HashMap<>();
-        List<Site> largestFirst = directory.getSites().stream()
-                .sorted(Comparator.comparingInt(site -> -site.listNodes().size()))
-                .toList();
-        for (Site site : largestFirst) {
-            String host = Collections.min(
-                    hosts,
-                    Comparator.comparingInt(
-                            name -> nodesByHost.getOrDefault(name, List.of()).size()));
-            List<NodeId> nodes = nodesByHost.computeIfAbsent(host, _ -> new ArrayList<>());
-            site.listNodes().forEach(index -> nodes.add(new NodeId(site.id(), index)));
+        if (groupsVoters) {
+            List<List<NodeId>> voterGroups = directory.getSites().stream()
+                    .map(site -> GroupSize.listFirstVoters(site).stream()
+                            .map(index -> new NodeId(site.id(), index))
+                            .toList())
+                    .toList();
+            assignRoundRobin(voterGroups, nodesByHost);
+            List<NodeId> workers = new ArrayList<>(directory.listNodes());
+            voterGroups.forEach(workers::removeAll);
+            assignRoundRobin(workers.stream().map(List::of).toList(), nodesByHost);
+        } else {
+            assignRoundRobin(orderNodes(directory).stream().map(List::of).toList(), nodesByHost);
         }
         return nodesByHost;
     }
 
-    private Map<String, List<NodeId>> groupVoters(Directory directory) {
-        Map<String, List<NodeId>> nodesByHost = new HashMap<>();
-        int siteCount = 0;
-        int workerCount = 0;
-        for (Site site : directory.getSites()) {
-            for (int index : site.listNodes()) {
-                int position = io.edgebid.node.replication.GroupSize.listFirstVoters(site).contains(index) ? siteCount : workerCount++;
-                nodesByHost.computeIfAbsent(hosts.get(position % hosts.size()), _ -> new ArrayList<>()).add(new NodeId(site.id(), index));
-            }
-            siteCount++;
-        }
-        return nodesByHost;
-    }
-
-    private Map<String, List<NodeId>> spreadNodes(Directory directory) {
-        List<NodeId> nodes = orderNodes(directory);
-        Map<String, List<NodeId>> nodesByHost = new HashMap<>();
-        for (int index = 0; index < nodes.size(); index++) {
+    private void assignRoundRobin(List<List<NodeId>> groups, Map<String, List<NodeId>> nodesByHost) {
+        for (int index = 0; index < groups.size(); index++) {
             nodesByHost
                     .computeIfAbsent(hosts.get(index % hosts.size()), _ -> new ArrayList<>())
-                    .add(nodes.get(index));
+                    .addAll(groups.get(index));
         }
-        return nodesByHost;
     }
 
     /**

@@ -8,10 +8,10 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * The least times that a run's network and disks allow.
+ * The least times that a scenario's links and a run's disks allow.
  *
  * @param radiusMs see {@link PlacementRadius}
- * @param networkRttMs what the real network adds to every round trip
+ * @param networkRttMs the load driver's round trip to the median host
  * @param syncMs the mean sync of the median voter during the run
  * @param lastRequestMs when the last request was due, since the first
  * @param lastTransferMs when the last origin can have sent the state of its placed offloads at its {@code bandwidth_mbps},
@@ -38,21 +38,17 @@ record Limits(long radiusMs, double networkRttMs, double syncMs, double lastRequ
         return lastTransferMs + computeWaitMs();
     }
 
-    /** Two round trips to the winner, one of the client, three commits, and two round trips to workers. */
+    /** Two round trips to the winner, one of the client, and three syncs. A site's own network counts as free. */
     double computeWaitMs() {
-        return 2 * (radiusMs + networkRttMs) + networkRttMs + 3 * computeCommitMs() + 2 * networkRttMs;
+        return 2 * radiusMs + networkRttMs + 3 * syncMs;
     }
 
     /** The news of the stop goes from a worker to the winner's worker, and each of the two sites commits it. */
     double computeGapMs() {
-        return (radiusMs + networkRttMs) / 2 + networkRttMs + 2 * computeCommitMs();
+        return radiusMs / 2.0 + 2 * syncMs;
     }
 
     double computeAnsweredMs() {
         return lastRequestMs + computeWaitMs();
-    }
-
-    private double computeCommitMs() {
-        return networkRttMs + syncMs;
     }
 }

@@ -130,10 +130,10 @@ public final class ProfileText {
                                         limits.computeReleasedMs()))),
                 format(
                         """
-                        99%% of the slots that can be placed fit within a round trip of %d ms (a maximum flow). The real network adds %.1f ms \
-                        to every round trip, and the median voter's sync took %.1f ms. A commit is a local round trip and a sync.
-                        The limit of a wait is two round trips at that radius, the client's round trip, three commits and two round trips to workers. \
-                        That of a gap is one way at that radius, a local round trip and two commits. The last request was due at %,.0f ms, \
+                        99%% of the slots that can be placed fit within a round trip of %d ms (a maximum flow). The client's round trip took %.1f ms, \
+                        and the median voter's sync %.1f ms.
+                        The limit of a wait is two round trips at that radius, the client's round trip, and three syncs. \
+                        That of a gap is one way at that radius, and two syncs. The last request was due at %,.0f ms, \
                         and the sites' bandwidth lets the last state leave at %,.0f ms. Each of these and one wait is the limit of the whole.
                         The round trip to the actual winner was %.0f ms at p50, and %.0f at p99.""",
                         limits.radiusMs(),

@@ -16,7 +16,7 @@ import java.util.stream.Stream;
 /**
  * Where the time of a run went.
  *
- * @param winnerRttMs the round trip of each remote placement, the real network's included
+ * @param winnerRttMs the round trip of each remote placement, as the scenario declares it
  * @param usageTables empty without samples
  */
 record TimeProfile(
@@ -50,7 +50,7 @@ record TimeProfile(
                 Limits.computeLastTransferMs(run.getRecord().city(), requests, startUs));
         return new TimeProfile(
                 limits,
-                measureWinnerRoundTrips(run, requests, limits),
+                measureWinnerRoundTrips(run, requests),
                 phases,
                 city.listNodes(new Interval(startUs, run.getEndUs())).size(),
                 Stream.of(answered, ready)
@@ -76,11 +76,10 @@ record TimeProfile(
                 .toList();
     }
 
-    private static Percentiles measureWinnerRoundTrips(RunIndex run, List<PlacementRequest> requests, Limits limits) {
+    private static Percentiles measureWinnerRoundTrips(RunIndex run, List<PlacementRequest> requests) {
         return Percentiles.of(requests.stream()
                 .filter(PlacementRequest::isPlacedRemotely)
-                .mapToDouble(request -> limits.networkRttMs()
-                        + run.getRoundTrips()
+                .mapToDouble(request -> run.getRoundTrips()
                                 .getMeanMs(
                                         request.getSite(),
                                         requireNonNull(request.getAnswer().host()),

@@ -18,7 +18,6 @@ final class KernelCounters {
     private static final int MAX_SCHEDSTAT_BYTES = 64;
 
     // The columns of a core's line in /proc/stat, after its name.
-    private static final int NICE_COLUMN = 1;
     private static final int IDLE_COLUMN = 3;
     private static final int IO_WAIT_COLUMN = 4;
     private static final int STEAL_COLUMN = 7;
@@ -73,8 +72,7 @@ final class KernelCounters {
             if (cores.get(Integer.parseInt(line, "cpu".length(), nameEnd, 10))) {
                 long[] ticks = parseNumbers(line.substring(nameEnd));
                 long totalTicks = Arrays.stream(ticks, 0, STEAL_COLUMN + 1).sum();
-                // Niced threads, such as those of tools/measure/poll-idle-cores.c, yield to the nodes.
-                long unusedTicks = ticks[NICE_COLUMN] + ticks[IDLE_COLUMN] + ticks[IO_WAIT_COLUMN] + ticks[STEAL_COLUMN];
+                long unusedTicks = ticks[IDLE_COLUMN] + ticks[IO_WAIT_COLUMN] + ticks[STEAL_COLUMN];
                 sample.merge(Counter.HOST_TOTAL_TICKS, totalTicks, Long::sum);
                 sample.merge(Counter.HOST_BUSY_TICKS, totalTicks - unusedTicks, Long::sum);
                 sample.merge(Counter.HOST_STOLEN_TICKS, ticks[STEAL_COLUMN], Long::sum);

@@ -8,6 +8,8 @@ import com.sun.net.httpserver.HttpServer;
 import io.edgebid.api.NodeInfo;
 import io.edgebid.api.json.Json;
 import io.edgebid.core.model.NodeId;
+import io.edgebid.core.model.Site;
+import io.edgebid.node.replication.GroupSize;
 import io.edgebid.install.FileTrees;
 import io.edgebid.lab.scenario.City;
 import io.edgebid.node.transport.ConnectionStatus;
@@ -132,7 +134,27 @@ class ClusterSetupTest {
     }
 
     @Test
+    void groupsEachSitesVotersAndSpreadsItsOtherMachines() throws IOException {
+        ClusterSpec spec = createSpec(HOSTS.size(), 10);
+        new HostLayout(HOSTS, null, 10_000, 10_019, /* groupsVoters= */ true, 0).writeDirectories(spec, directory);
+
+        ClusterManifest manifest = ClusterManifest.read(directory);
+        assertThat(manifest.nodes()).extracting(ClusterManifest.Node::apiUrl).doesNotHaveDuplicates();
+        for (int siteIndex = 0; siteIndex < HOSTS.size(); siteIndex++) {
+            Site site = spec.directory().getSites().get(siteIndex);
+            List<URI> urls = manifest.listApiUrls(site.id());
+            assertThat(GroupSize.listFirstVoters(site))
+                    .extracting(index -> urls.get(index).getHost())
+                    .containsOnly(HOSTS.get(siteIndex));
+            assertThat(urls).extracting(URI::getHost).containsAll(HOSTS);
+        }
+    }
+
+    @Test
     void rejectsAnInvalidHostLayout() {
+        assertThatIllegalArgumentException()
+                .isThrownBy(() -> new HostLayout(HOSTS, null, 1, 9, /* groupsVoters= */ false, -1))
+                .withMessageContaining("round trip must be at least 0 ms");
         assertThatIllegalArgumentException()
                 .isThrownBy(
                         () -> new HostLayout(HOSTS, null, 10_000, 10_008).writeDirectories(createSpec(4, 5), directory))

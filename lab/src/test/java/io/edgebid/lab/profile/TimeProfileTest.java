@@ -59,7 +59,7 @@ class TimeProfileTest {
         Limits limits = measureProfile().limits();
 
         assertThat(limits.radiusMs()).isEqualTo(10);
-        assertThat(limits.computeWaitMs()).isCloseTo(2 * 13 + 3 + 3 * 4 + 2 * 3, within(1e-6));
+        assertThat(limits.computeWaitMs()).isCloseTo(2 * 10 + 3 + 3 * 1, within(1e-6));
     }
 
     @Test
