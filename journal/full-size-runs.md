@@ -248,7 +248,37 @@ Every run placed 100% without a violation, and origins' leaders waited for a cor
 Is the stolen time caused by our own load, by the rate of wake-ups or by a host's size? Where do the 3 ms of a round trip go? One host has neither the tunnel nor a sample of hypervisors.
 Ten hosts of 8 cores and ten of 2 run synthetic loads in step: computing, short wake-ups, and small messages over the tunnel or loopback, each with and without a polling thread of idle priority on every core.
 
+**The stolen time comes from our wake-ups.** A virtual core that has halted waits for the hypervisor's scheduler at each one. The figures are of the 8-core hosts, 10 or 20 periods of 8 s each, as the median; the 90th percentile.
+
+| Load | Busy, % | Stolen, % | The same with polling | Round trip through the tunnel: p50, ms | p99 |
+|---|---|---|---|---|---|
+| None | 1 | 0.6; 5 | 1.1; 17 | 2.6; 4.5 | 7.7; 12 |
+| 3 threads that compute | 38 | 2.0; 8 | | 3.5; 6.0 | 14; 19 |
+| 8 threads that compute | 99 | 1.4; 13 | | 2.5; 3.0 | 8.9; 30 |
+| 35,000 wake-ups a second | 29 | **19; 62** | 1.4; 20 | 3.8; 8.1 | 18; 32 |
+| 4,400 round trips a second through the tunnel | 22 | 19; 66 | 6.1; 37 | 4.9; 15 | 21; 52 |
+
+- Hosts of 2 cores lost more: 28% under the wake-ups. The earlier full-size records agree, since their hosts lost 1% while the JVMs' start kept them 98% busy, and 5% while the idle city kept them 16% busy.
+- The tunnel's fastest round trips (p5) take 1.3 to 1.8 ms. The rest, and all of its tail, are wake-ups too. Its process took 19% of a core for 1,700 round trips a second.
+
 ## Question for several hosts: which layout is fair?
 
 With a site's nodes on different hosts, every commit and every command to a worker crosses the tunnel, which a site's switch would not cost. With all on one host, they share its 8 cores and its stalls.
 `--shape metro --sites 16 --origins 3 --requests 4500` runs on 16 hosts in three layouts, with and without polling.
+
+One run each of 0ec5e61a with G1 and C1, on two sets of hosts (A and B), with 1.5 ms subtracted from the injected round trips. None had a violation. The two experiments cost 68 core-hours.
+
+| On one host | Idle cores | First leader | Hosts | Stolen: median, % | Wait p50; p99, ms | Gap p50; p99 | The top origin's leader waits for a core, % |
+|---|---|---|---|---|---|---|---|
+| Nothing, as before | Halt | | A | 17 | 161; 406 | 68; 198 | 8, and 21 at all origins |
+| A whole site | Halt | | A | 8.5 | 105; 230 | 38; 91 | 33 |
+| A whole site | A thread polls | | B | 2 | 127; 378 | 47; 159 | 58 |
+| A whole site | The kernel polls | Niceness -10 | B | 1 | 108; 366 | 38; 190 | 30 |
+| Its voters | A thread polls | | B | 3 | 100; 207 | 38; 98 | 23 |
+| **Its voters** | **The kernel polls** | Two cores of its own | A | 3.5 | **90; 171** | **32; 70** | 13 |
+
+- **Over half of the earlier p99 was the layout and the hypervisor.** A site's other machines still cross the tunnel, so each command to a worker pays for it.
+- A whole origin of 37 machines keeps its host 66 to 80% busy at 240 offloads a second. The smaller origins had a p99 of 149 and 163 ms in the fourth run, and their leaders hardly waited for a core.
+- With a polling thread, leaders waited for a core on hosts that had idle ones. We suspect that the scheduler does not pull work to a core that runs it. The kernel's own polling (`guest_halt_poll_ns`, which these guests set to 0) has no such cost.
+- Two cores are too few for a leader's own threads, so later runs give the voters a priority instead (`tools/measure/tune-virtual-host`).
+- The cost of this layout is that a slow host slows all voters of its site, so a handover of the leadership cannot help.

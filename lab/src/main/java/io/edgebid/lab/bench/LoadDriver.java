@@ -283,6 +283,12 @@ final class LoadDriver implements ReplayTarget {
                 .filter(_ -> connectsAhead)
                 .distinct()
                 .map(site -> requireNonNull(siteClients.get(site)).openConnections(1));
+        // A fault waits for these answers, whose code is otherwise cold.
+        scenario.timedEvents().stream()
+                .flatMap(event ->
+                        event instanceof WorkloadEvent.MachineFault fault ? Stream.of(fault.site()) : Stream.empty())
+                .distinct()
+                .forEach(site -> findRoles(site, _ -> {}));
         // The first call opens the connections and loads the samplers' code, which can take longer than a burst.
         deliverResult(
                 combineAll(connections)
@@ -306,6 +312,11 @@ final class LoadDriver implements ReplayTarget {
     private void prepareFaults() {
         if (scenario.timedEvents().stream().anyMatch(WorkloadEvent.Fault.class::isInstance)) {
             faultControl.applyLinkFaults(LinkFaults.NONE);
+            try {
+                faultControl.applyProcessFault(ProcessFault.KILL, List.of());
+            } catch (IOException | InterruptedException e) {
+                throw new CompletionException(e);
+            }
         }
     }
 

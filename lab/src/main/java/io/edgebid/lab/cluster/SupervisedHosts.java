@@ -73,10 +73,11 @@ public final class SupervisedHosts implements FaultControl, AutoCloseable {
                         host, SupervisorApi.SAVE_DISKS_PATH, new SupervisorApi.Nodes(host.selectNodes(nodes)))));
     }
 
+    /** Without {@code nodes}, it calls every host, which only loads the code of a fault there. */
     @Override
     public void applyProcessFault(ProcessFault fault, List<NodeId> nodes) throws IOException {
         waitForAll(hosts.stream()
-                .filter(host -> !host.selectNodes(nodes).isEmpty())
+                .filter(host -> nodes.isEmpty() || !host.selectNodes(nodes).isEmpty())
                 .map(host -> callHost(
                         host,
                         SupervisorApi.PROCESS_FAULT_PATH,

@@ -80,10 +80,10 @@ record TimeProfile(
         return Percentiles.of(requests.stream()
                 .filter(PlacementRequest::isPlacedRemotely)
                 .mapToDouble(request -> run.getRoundTrips()
-                                .getMeanMs(
-                                        request.getSite(),
-                                        requireNonNull(request.getAnswer().host()),
-                                        request.line().scheduledUs()))
+                        .getMeanMs(
+                                request.getSite(),
+                                requireNonNull(request.getAnswer().host()),
+                                request.line().scheduledUs()))
                 .filter(Double::isFinite));
     }
 }

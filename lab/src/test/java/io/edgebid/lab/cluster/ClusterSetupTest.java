@@ -9,9 +9,9 @@ import io.edgebid.api.NodeInfo;
 import io.edgebid.api.json.Json;
 import io.edgebid.core.model.NodeId;
 import io.edgebid.core.model.Site;
-import io.edgebid.node.replication.GroupSize;
 import io.edgebid.install.FileTrees;
 import io.edgebid.lab.scenario.City;
+import io.edgebid.node.replication.GroupSize;
 import io.edgebid.node.transport.ConnectionStatus;
 import java.io.IOException;
 import java.net.BindException;
@@ -141,7 +141,7 @@ class ClusterSetupTest {
         ClusterManifest manifest = ClusterManifest.read(directory);
         assertThat(manifest.nodes()).extracting(ClusterManifest.Node::apiUrl).doesNotHaveDuplicates();
         for (int siteIndex = 0; siteIndex < HOSTS.size(); siteIndex++) {
-            Site site = spec.directory().getSites().get(siteIndex);
+            Site site = spec.directory().getSite("site-" + siteIndex);
             List<URI> urls = manifest.listApiUrls(site.id());
             assertThat(GroupSize.listFirstVoters(site))
                     .extracting(index -> urls.get(index).getHost())
