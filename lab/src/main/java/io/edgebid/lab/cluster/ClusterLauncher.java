@@ -6,7 +6,6 @@ import io.edgebid.core.model.NodeId;
 import io.edgebid.install.NodeAddress;
 import io.edgebid.node.config.DirectoryFile;
 import io.edgebid.node.config.TokenFile;
-import io.edgebid.node.platform.JitWarmUp;
 import io.edgebid.node.server.NodeServer;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -27,13 +26,6 @@ public final class ClusterLauncher {
      * little processor time for those handshakes (journal/separate-hosts.md).
      */
     private static final int START_BATCH_SIZE = 2 * Runtime.getRuntime().availableProcessors();
-
-    /**
-     * A machine that does not vote never negotiates, so its warm-up only loads the code, and it compiles only what it
-     * calls often. That halves its start, and leaves it cold if it replaces a voter (journal/full-size-runs.md).
-     */
-    private static final List<String> WORKER_OPTIONS =
-            List.of("-D" + JitWarmUp.ROUND_COUNT_PROPERTY + "=1", "-XX:CompileThresholdScaling=1");
 
     private final JvmSource jvmSource;
     private final Consumer<String> progress;
@@ -135,9 +127,8 @@ public final class ClusterLauncher {
         List<String> hostOptions =
                 manifest.nodes().size() == city.listNodes().size() ? NodeJvm.SINGLE_HOST_OPTIONS : List.of();
         NodeJvm voterJvm = jvmSource.prepareJvm(manifest.nodes().size(), hostOptions);
-        NodeJvm workerJvm = jvmSource
-                .prepareWorkerJvm(voterJvm, manifest.nodes().size(), hostOptions)
-                .withOptions(WORKER_OPTIONS);
+        NodeJvm workerJvm =
+                jvmSource.prepareWorkerJvm(voterJvm, manifest.nodes().size(), hostOptions);
         HostJvms jvms = new HostJvms(directory, city, voterJvm, workerJvm);
         jvms.writeOptionsFiles();
 

@@ -4,8 +4,8 @@ import static io.edgebid.api.ApiLimits.checkRange;
 
 /**
  * The body of {@code POST /v1/usage}, which replaces any earlier plan. The node takes a sample every {@code intervalMs} for
- * {@code burstMs}, and then every second until {@code totalMs} have passed. Machines that do not vote are many, and
- * reported only together, so they take a quarter as many.
+ * {@code burstMs}, and then every second until {@code totalMs} have passed. Nodes that do not lead are many, and
+ * reported only together, so they take an eighth as many.
  *
  * @param includesHost whether this node also samples its host's cores
  */
@@ -13,7 +13,7 @@ public record SamplingPlan(int intervalMs, long burstMs, long totalMs, boolean i
     private static final int MAX_INTERVAL_MS = 1_000;
 
     private static final int MIN_INTERVAL_MS = 50;
-    private static final int WORKER_INTERVAL_FACTOR = 4;
+    private static final int NON_LEADER_INTERVAL_FACTOR = 8;
     private static final int SAMPLES_PER_BURST = 40;
     /** Covers the time until every node has its plan, and the last request's deadline. */
     private static final int BURST_MARGIN_MS = 3_000;
@@ -22,8 +22,8 @@ public record SamplingPlan(int intervalMs, long burstMs, long totalMs, boolean i
         checkRange("interval_ms", intervalMs, MIN_INTERVAL_MS, MAX_INTERVAL_MS);
     }
 
-    int computeIntervalMs(long elapsedMs, boolean voter) {
-        int factor = voter || includesHost ? 1 : WORKER_INTERVAL_FACTOR;
+    int computeIntervalMs(long elapsedMs, boolean leader) {
+        int factor = leader || includesHost ? 1 : NON_LEADER_INTERVAL_FACTOR;
         return elapsedMs < burstMs ? Math.min(factor * intervalMs, MAX_INTERVAL_MS) : MAX_INTERVAL_MS;
     }
 

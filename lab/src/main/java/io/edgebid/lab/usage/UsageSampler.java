@@ -15,6 +15,7 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.io.RandomAccessFile;
 import java.io.UncheckedIOException;
+import java.lang.management.CompilationMXBean;
 import java.lang.management.GarbageCollectorMXBean;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
@@ -96,26 +97,38 @@ public final class UsageSampler {
         }
     }
 
+    /** Looked up once, since a plan is replaced just before the burst. */
+    private static final class Sources {
+        static final BitSet CORES = readAllowedCores();
+        static final OperatingSystemMXBean SYSTEM = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
+        static final CompilationMXBean COMPILER = ManagementFactory.getCompilationMXBean();
+        /** Concurrent collectors report their cycles, which pause nothing, in beans of their own. */
+        static final List<GarbageCollectorMXBean> COLLECTORS = ManagementFactory.getGarbageCollectorMXBeans().stream()
+                .filter(collector -> !collector.getName().endsWith("Cycles"))
+                .toList();
+
+        private static BitSet readAllowedCores() {
+            try {
+                return KernelCounters.readAllowedCores();
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
+        }
+    }
+
     private final class Sampling {
         private final SamplingPlan plan;
         private final SendCounters sendCounters;
         private final Supplier<NodeStatus> statusReader;
         private final RandomAccessFile apiFile;
         private final LoopThreadTimes loopThreads;
-        private final BitSet cores = KernelCounters.readAllowedCores();
-        private final OperatingSystemMXBean system = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
-        /** Concurrent collectors report their cycles, which pause nothing, in beans of their own. */
-        private final List<GarbageCollectorMXBean> collectors = ManagementFactory.getGarbageCollectorMXBeans().stream()
-                .filter(collector -> !collector.getName().endsWith("Cycles"))
-                .toList();
 
         Sampling(
                 SamplingPlan plan,
                 SendCounters sendCounters,
                 Supplier<NodeStatus> statusReader,
                 RandomAccessFile apiFile,
-                LoopThreadTimes loopThreads)
-                throws IOException {
+                LoopThreadTimes loopThreads) {
             this.plan = plan;
             this.sendCounters = sendCounters;
             this.statusReader = statusReader;
@@ -133,7 +146,7 @@ public final class UsageSampler {
                     loop.execute(() -> status = statusReader.get());
                     output.write(formatLine(takeSample()));
                     NodeStatus current = status;
-                    Thread.sleep(plan.computeIntervalMs(elapsedMs, current == null || current.voter()));
+                    Thread.sleep(plan.computeIntervalMs(elapsedMs, current == null || current.leader()));
                 }
             }
         }
@@ -147,20 +160,17 @@ public final class UsageSampler {
             sample.put(
                     Counter.API_RUNNING_NS,
                     KernelCounters.readThreadTimes(apiFile).runningNanos());
-            sample.put(Counter.PROCESS_RUNNING_NS, system.getProcessCpuTime());
-            for (GarbageCollectorMXBean collector : collectors) {
+            sample.put(Counter.PROCESS_RUNNING_NS, Sources.SYSTEM.getProcessCpuTime());
+            for (GarbageCollectorMXBean collector : Sources.COLLECTORS) {
                 sample.merge(Counter.GC_PAUSE_NS, MILLISECONDS.toNanos(collector.getCollectionTime()), Long::sum);
             }
-            sample.put(
-                    Counter.COMPILER_NS,
-                    MILLISECONDS.toNanos(
-                            ManagementFactory.getCompilationMXBean().getTotalCompilationTime()));
+            sample.put(Counter.COMPILER_NS, MILLISECONDS.toNanos(Sources.COMPILER.getTotalCompilationTime()));
             sample.put(Counter.SEND_NS, sendCounters.getSendNanos());
             sample.put(Counter.WAN_SENT_BYTES, sendCounters.getWanByteCount());
             sample.put(Counter.LAN_SENT_BYTES, sendCounters.getLanByteCount());
             diskCounters.copyTo(sample);
             if (plan.includesHost()) {
-                KernelCounters.readHostTicks(cores, sample);
+                KernelCounters.readHostTicks(Sources.CORES, sample);
             }
             return sample;
         }

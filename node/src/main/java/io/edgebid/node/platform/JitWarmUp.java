@@ -11,7 +11,7 @@ import java.util.stream.IntStream;
  * a warm-up that does not wait for the compiler leaves a third of its methods to the first burst (journal/node-cpu.md).
  */
 public final class JitWarmUp {
-    /** The laboratory lowers {@link #ROUND_COUNT} with it for machines that do not vote (journal/full-size-runs.md). */
+    /** Sets {@link #ROUND_COUNT}. */
     public static final String ROUND_COUNT_PROPERTY = "edgebid.warmUpRounds";
 
     /** How many bursts follow the rounds. Only C2 gains from them. */

@@ -12,13 +12,17 @@ import io.edgebid.core.proto.ClientReply;
 import io.edgebid.core.proto.ClientRequest;
 import io.edgebid.core.proto.Frame;
 import io.edgebid.node.executor.SimulatedExecutor;
+import io.edgebid.node.executor.StateListener;
 import io.edgebid.node.platform.EventLoop;
 import io.edgebid.node.platform.EventQueue;
 import io.edgebid.node.platform.Network;
+import io.edgebid.node.platform.NodeObserver;
 import io.edgebid.node.platform.Platform;
 import io.edgebid.node.replication.SnapshotInterval;
 import io.edgebid.node.runtime.Node;
 import io.edgebid.node.runtime.NodeSettings;
+import io.edgebid.node.state.ChunkFormat;
+import io.edgebid.node.state.StatePlatform;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashMap;
@@ -35,6 +39,9 @@ final class MemoryCity implements EventLoop {
             new SnapshotInterval(256, SnapshotInterval.DEFAULT.minBytes());
 
     private static final long TIMEOUT = Timing.fromMillis(60_000);
+
+    private static final long STATE_STORE_BYTES = 64 << 20;
+    private static final double PREFILL_TOKENS_PER_S = 16_000;
 
     private final EventQueue events = new EventQueue();
     private final Map<NodeId, Node> nodes = new LinkedHashMap<>();
@@ -75,21 +82,19 @@ final class MemoryCity implements EventLoop {
             for (int index : site.listNodes()) {
                 NodeId id = new NodeId(site.id(), index);
                 Platform platform = new Platform(
-                        this,
-                        new MemoryNetwork(id),
-                        new DiscardingDisk(),
-                        new SplittableRandom(nodes.size()),
-                        error -> {
+                        this, new MemoryNetwork(id), new WarmUpDisk(), new SplittableRandom(nodes.size()), error -> {
                             throw new IllegalStateException("the protocol warm-up failed", error);
                         });
-                nodes.put(
-                        id,
-                        new Node(
-                                new NodeSettings(id, directory, policy, SNAPSHOT_INTERVAL),
-                                platform,
-                                null,
-                                new SimulatedExecutor(this),
-                                plugin.createWarmUpObserver(site.id(), this)));
+                StatePlatform statePlatform = new StatePlatform(
+                        this, platform.network(), ChunkFormat.STANDARD, STATE_STORE_BYTES, platform.random()::nextLong);
+                NodeObserver observer = plugin.createWarmUpObserver(site.id(), this);
+                SimulatedExecutor executor = new SimulatedExecutor(this);
+                if (observer instanceof StateListener listener) {
+                    executor.setStateListener(listener);
+                }
+                directory.listMachines(id).forEach(machine -> executor.setPrefillRate(machine, PREFILL_TOKENS_PER_S));
+                NodeSettings settings = new NodeSettings(id, directory, policy, SNAPSHOT_INTERVAL);
+                nodes.put(id, new Node(settings, platform, statePlatform, executor, observer));
             }
         }
         nodes.values().forEach(Node::start);
@@ -134,7 +139,10 @@ final class MemoryCity implements EventLoop {
         public void send(NodeId destination, Frame frame) {
             try {
                 Frame parsed = Frame.parseFrom(frame.toByteArray());
-                Runnable deliver = () -> requireNonNull(nodes.get(destination)).receive(sender, parsed, nanoTime());
+                Node receiver = requireNonNull(nodes.get(destination));
+                Runnable deliver = parsed.hasStateTransfer()
+                        ? () -> receiver.receiveStateFrame(sender, parsed, nanoTime())
+                        : () -> receiver.receive(sender, parsed, nanoTime());
                 schedule(Timing.fromMillis(0.1), deliver);
                 if (parsed.hasRequest()) {
                     // A forwarder repeats the requests of a slow burst. This copy meets the original in the leader's

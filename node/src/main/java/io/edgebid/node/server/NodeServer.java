@@ -217,6 +217,7 @@ public final class NodeServer {
                 TrainedClasses.initializeAll();
             }
             ApiWarmUp.exerciseRequestPath(apiTls);
+            JitWarmUp.repeatRounds(_ -> loaded.tls().exerciseHandshake());
         });
         int burstCount = Integer.getInteger(JitWarmUp.BURST_COUNT_PROPERTY, 0);
         if (burstCount > 0) {

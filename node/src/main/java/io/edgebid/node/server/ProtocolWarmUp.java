@@ -1,5 +1,7 @@
 package io.edgebid.node.server;
 
+import static java.util.Objects.requireNonNull;
+
 import io.edgebid.core.model.Machine;
 import io.edgebid.core.model.Site;
 import io.edgebid.core.model.Timing;
@@ -8,6 +10,7 @@ import io.edgebid.core.proto.ClientRequest;
 import io.edgebid.core.proto.SubmitTask;
 import io.edgebid.core.proto.TaskKind;
 import io.edgebid.core.proto.TaskSpec;
+import io.edgebid.node.executor.DeclaredWork;
 import io.edgebid.node.platform.JitWarmUp;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -24,8 +27,6 @@ final class ProtocolWarmUp {
     private static final int TASKS_PER_ROUND = 3;
     /** Long enough for a host to renew its site lease, and to load a camera's model. */
     private static final long RUNNING_TIME = Timing.fromMillis(1200);
-
-    private static final long PREFILL_TIME = Timing.fromMillis(300);
 
     private final MemoryCity city;
 
@@ -52,44 +53,53 @@ final class ProtocolWarmUp {
 
     private void runRound(int round) {
         String prefix = round + "-";
-        city.sendBatch(
-                TASKS_PER_ROUND,
-                index -> ClientRequest.newBuilder()
-                        .setSubmit(SubmitTask.newBuilder().setSpec(createTask(prefix + index, index))));
+        List<TaskSpec.Builder> statefulTasks = createStatefulTasks(prefix);
+        submitTasks(statefulTasks);
+        submitTasks(IntStream.range(0, TASKS_PER_ROUND)
+                .mapToObj(index -> createTask(prefix + index, index))
+                .toList());
         city.sendBatch(TASKS_PER_ROUND, index -> ClientRequest.newBuilder().setOffloadTaskId(prefix + index));
         // A client asks this when a busy leader leaves its ping unanswered.
         city.sendBatch(1, _ -> ClientRequest.newBuilder().setGetSite(true));
         city.advanceTime(RUNNING_TIME);
         city.sendBatch(TASKS_PER_ROUND, index -> ClientRequest.newBuilder().setCancelTaskId(prefix + index));
         makeRoom(prefix + "room-");
-        // A chat's winner must restore its state first. The camera's must load its model, in place of an earlier
-        // round's.
-        offloadReadyTask(createTask(prefix + "chat", 0).setKind(TaskKind.TASK_KIND_CHAT), PREFILL_TIME);
-        offloadReadyTask(
-                createTask(prefix + "cold", 0).setModel(prefix + "model").setMemoryMib(60), RUNNING_TIME);
+        // Only now, since only a ready task's move is prepared.
+        city.sendBatch(
+                statefulTasks.size(),
+                index -> ClientRequest.newBuilder()
+                        .setOffloadTaskId(statefulTasks.get(index).getId()));
+        city.advanceTime(RUNNING_TIME);
+        city.sendBatch(
+                statefulTasks.size(),
+                index -> ClientRequest.newBuilder()
+                        .setCancelTaskId(statefulTasks.get(index).getId()));
     }
 
-    /** Only a ready task's move is prepared. {@code task} becomes ready within {@code startupNanos} at either site. */
-    private void offloadReadyTask(TaskSpec.Builder task, long startupNanos) {
+    private void submitTasks(List<TaskSpec.Builder> tasks) {
         city.sendBatch(
-                1,
-                _ -> ClientRequest.newBuilder()
-                        .setSubmit(SubmitTask.newBuilder().setSpec(task)));
-        city.advanceTime(startupNanos);
-        city.sendBatch(1, _ -> ClientRequest.newBuilder().setOffloadTaskId(task.getId()));
-        city.advanceTime(startupNanos);
-        city.sendBatch(1, _ -> ClientRequest.newBuilder().setCancelTaskId(task.getId()));
+                tasks.size(),
+                index -> ClientRequest.newBuilder()
+                        .setSubmit(SubmitTask.newBuilder().setSpec(tasks.get(index))));
+    }
+
+    private static List<TaskSpec.Builder> createStatefulTasks(String prefix) {
+        return List.of(
+                // Its winner must prefill its context first.
+                createStatefulTask(prefix + "chat", new DeclaredWork(6_000, 1_000, 100))
+                        .setKind(TaskKind.TASK_KIND_CHAT),
+                // Its winner must load its model, in place of an earlier round's.
+                createStatefulTask(prefix + "cold", new DeclaredWork(2_000, 200, 0))
+                        .setModel(prefix + "model")
+                        .setMemoryMib(60),
+                createStatefulTask(prefix + "inline", new DeclaredWork(2_000, 200, 0)),
+                createStatefulTask(prefix + "stored", new DeclaredWork(80_000, 8_000, 0)));
     }
 
     /** The second task can run only at the origin, which must first move the other away. */
     private void makeRoom(String prefix) {
-        for (TaskSpec.Builder task :
-                List.of(createTask(prefix + 0, 0), createTask(prefix + 1, 0).setLatencyLimitMs(0.01))) {
-            city.sendBatch(
-                    1,
-                    _ -> ClientRequest.newBuilder()
-                            .setSubmit(SubmitTask.newBuilder().setSpec(task)));
-        }
+        submitTasks(List.of(createTask(prefix + 0, 0)));
+        submitTasks(List.of(createTask(prefix + 1, 0).setLatencyLimitMs(0.01)));
         city.sendBatch(2, index -> ClientRequest.newBuilder().setCancelTaskId(prefix + index));
     }
 
@@ -99,6 +109,11 @@ final class ProtocolWarmUp {
                 .mapToObj(node -> new Machine(node, taskCapacity * (nodeCount - node), 100))
                 .toList();
         return new Site(id, id, taskCapacity, machines);
+    }
+
+    /** It needs no uplink, so the origin has room for several. */
+    private static TaskSpec.Builder createStatefulTask(String id, DeclaredWork work) {
+        return createTask(id, 0).clearUplinkMbps().setParameters(requireNonNull(work.toParameters()));
     }
 
     private static TaskSpec.Builder createTask(String id, int index) {

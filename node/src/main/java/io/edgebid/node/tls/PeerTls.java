@@ -238,6 +238,15 @@ public final class PeerTls {
                 .build();
     }
 
+    /** Runs the code of both sides of a handshake. A burst's moves connect machines that have never met. */
+    public void exerciseHandshake() {
+        try {
+            var _ = authenticateSelf();
+        } catch (SSLException | CertificateException | DecoderException _) {
+            // The certificate has expired since it was loaded, which the node reports by itself.
+        }
+    }
+
     /** Runs a handshake in memory, so that a wrong key, authority or validity period fails at start-up. */
     private NodeId authenticateSelf() throws SSLException, CertificateException {
         SslHandler clientHandler = createHandler(ByteBufAllocator.DEFAULT, true);

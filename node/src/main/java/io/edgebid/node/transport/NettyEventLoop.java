@@ -21,6 +21,7 @@ import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
 import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -39,6 +40,9 @@ import java.util.function.Supplier;
  * timers, and NIO otherwise, which rounds timers up to milliseconds.
  */
 public final class NettyEventLoop implements EventLoop, AutoCloseable {
+    /** Each look-up searches the platform's beans. */
+    private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
+
     private static final int LISTEN_BACKLOG = 4096;
 
     /** By default Netty's epoll listener accepts one, so a busy loop leaves connections in the backlog for seconds. */
@@ -103,7 +107,7 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
 
     @Override
     public long getProcessorNanos() {
-        return ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
+        return THREADS.getCurrentThreadCpuTime();
     }
 
     @Override
