@@ -27,6 +27,12 @@ class LargeTableChecker(FailoverChecker):
         self.require(len(tasks) == TASK_COUNT, "case.not_provoked", len(tasks))
         return tasks
 
+    def find_views(self, tasks, site):
+        """One listing, since each read waits for the witnesses while clients write."""
+        status, answer, _ = self.cluster.sites[site][-1].send_request("GET", "/v1/tasks")
+        views = {view["id"]: view for view in answer["tasks"]} if status == 200 else {}
+        return {task: views.get(task, {}) for task in tasks}
+
     @contextlib.contextmanager
     def send_moves(self, operation, tasks):
         """Sends the requests during the block, and then waits for their answers."""

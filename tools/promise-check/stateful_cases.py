@@ -39,12 +39,15 @@ class StatefulChecker(CaseChecker):
         status, answer, _ = node.send_request("GET", f"/v1/tasks/{task}")
         return answer if status in (200, 404) else {}
 
+    def find_views(self, tasks, site):
+        return {task: self.find_view(task, site) for task in tasks}
+
     def expect_settled(self, rule, tasks, site=ORIGIN):
         """Requires every task to be ready with no move under way, and returns their statuses."""
         views = {}
 
         def list_unsettled():
-            views.update((task, self.find_view(task, site)) for task in tasks)
+            views.update(self.find_views(tasks, site))
             return [(task, view) for task, view in views.items() if not view.get("ready") or view.get("delay")]
 
         self.require(wait_until(lambda: not list_unsettled(), 2 * TIMEOUT_S), rule, *list_unsettled())
