@@ -5,6 +5,7 @@ import io.edgebid.core.model.RequestClasses;
 import io.edgebid.core.proto.Answer;
 import io.edgebid.core.proto.ClientReply;
 import io.edgebid.core.proto.LedgerRecord;
+import io.edgebid.core.proto.ListedTask;
 import io.edgebid.core.proto.MoveCause;
 import io.edgebid.core.proto.OpenRequest;
 import io.edgebid.core.proto.Outcome;
@@ -64,6 +65,23 @@ record OpenMove(TaskRecord row, OpenRequest request, Placement winner) {
         }
         task.setVersion(answer.getVersion().getNumber()).setPendingMove(pending);
         table.write(LedgerRecord.newBuilder().setPutTask(task));
+        storeAnswer(table, answer);
+    }
+
+    /** Stores the answer of a move whose winner has listed the task as started. */
+    void storeStart(LeaderContext table, ListedTask started) {
+        storeAnswer(
+                table,
+                deriveAnswer().toBuilder()
+                        .clearPreparing()
+                        .clearCutoverNanos()
+                        .setStarted(true)
+                        .setFencingToken(started.getFencingToken())
+                        .setEndpoint(started.getEndpoint())
+                        .build());
+    }
+
+    private void storeAnswer(LeaderContext table, Answer answer) {
         table.write(LedgerRecord.newBuilder()
                 .setPutOutcome(StoredOutcome.newBuilder()
                         .setIdempotencyKey(request.getIdempotencyKey())

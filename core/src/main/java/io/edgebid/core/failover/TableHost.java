@@ -10,10 +10,12 @@ import io.edgebid.core.proto.Generation;
 import io.edgebid.core.proto.HostListing;
 import io.edgebid.core.proto.LedgerRecord;
 import io.edgebid.core.proto.ListedTask;
+import io.edgebid.core.proto.PlacementStatus;
 import io.edgebid.core.proto.Reservation;
 import io.edgebid.core.proto.ReservationState;
 import io.edgebid.core.proto.SiteEnvelope;
 import io.edgebid.core.proto.SiteMessage;
+import java.util.function.Function;
 
 /** What a host does for a failover table that it does not do for a site: it obeys only the highest ballot, and lists its tasks. */
 public record TableHost(LeaderContext context) {
@@ -38,7 +40,7 @@ public record TableHost(LeaderContext context) {
     }
 
     /** The listing leaves after the fence has committed, so no earlier acting origin can change what it shows. */
-    public void sendListing(String tableId) {
+    public void sendListing(String tableId, Function<Reservation, PlacementStatus> describer) {
         // A ledger that was rolled back may lack an execution.
         if (!TableIds.isTable(tableId) || context.isReconciling() || context.isAwaitingPeers()) {
             return;
@@ -55,7 +57,10 @@ public record TableHost(LeaderContext context) {
                         .setActive(reservation.getState() == ReservationState.RESERVATION_STATE_CONFIRMED
                                 && reservation.getGroupNonce() == ledger.getGroupNonce());
                 if (reservation.hasRequest()) {
-                    task.setRequest(reservation.getRequest());
+                    PlacementStatus status = describer.apply(reservation);
+                    task.setRequest(reservation.getRequest())
+                            .setFencingToken(status.getFencingToken())
+                            .setEndpoint(status.getEndpoint());
                 }
             }
         }

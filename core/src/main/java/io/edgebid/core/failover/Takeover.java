@@ -180,14 +180,18 @@ final class Takeover {
         // A row of that epoch came with the answer, which may have expired since.
         if (task.hasRequest()
                 && task.getEpoch() > inherited.getEpoch()
-                && !TaskTable.hasEnded(adopted.build())
                 && table.getLedger().getOutcomes().findByKey(request.getIdempotencyKey()) == null) {
-            // The host's status then answers it, as it may have for the earlier acting origin.
-            requests.reopen(request);
-            adopted.setRequest(request);
             placement
                     .setCause(task.getRequest().getCause())
                     .setRttMs(task.getRequest().getRttMs());
+            if (task.getFencingToken() != 0) {
+                // The earlier acting origin may have given this answer, so it holds even if the task has ended since.
+                new OpenMove(inherited, request, placement.build()).storeStart(table, task);
+            } else if (!TaskTable.hasEnded(adopted.build())) {
+                // The host's status then answers it.
+                requests.reopen(request);
+                adopted.setRequest(request);
+            }
         }
         putTask(adopted.setPlacement(placement));
     }

@@ -26,6 +26,7 @@ import io.edgebid.core.proto.ExecutionPhase;
 import io.edgebid.core.proto.ExecutionStatus;
 import io.edgebid.core.proto.LeaseGrant;
 import io.edgebid.core.proto.MoveCause;
+import io.edgebid.core.proto.PlacementStatus;
 import io.edgebid.core.proto.Reservation;
 import io.edgebid.core.proto.ReservationState;
 import io.edgebid.core.proto.StopReason;
@@ -448,6 +449,11 @@ public final class ExecutionSupervisor {
 
     void reportStatus(Reservation reservation) {
         reporter.reportStatus(reservation);
+    }
+
+    /** Returns the status of a reservation that has been confirmed. */
+    public PlacementStatus describeReservation(Reservation reservation) {
+        return reporter.describe(reservation).build();
     }
 
     private void instructWorker(Reservation reservation) {

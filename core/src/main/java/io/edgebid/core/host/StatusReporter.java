@@ -203,7 +203,7 @@ final class StatusReporter {
         return rtt.isMeasured() ? rtt.getMedianNanos() : 0;
     }
 
-    private PlacementStatus.Builder describe(Reservation reservation) {
+    PlacementStatus.Builder describe(Reservation reservation) {
         ExecutionProgress progress = executions.findProgress(reservation);
         String notReadyReason = findNotReadyReason(reservation, progress != null);
         PlacementStatus.Builder status = PlacementStatuses.describe(

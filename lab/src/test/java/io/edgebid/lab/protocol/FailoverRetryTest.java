@@ -79,6 +79,27 @@ class FailoverRetryTest extends AbstractFailoverTest {
     }
 
     @Test
+    void repeatsTheAnswerOfAnOffloadWhoseTaskIsCancelledBeforeItsWinnerHasListed() {
+        WITNESSES.forEach(witness -> city.setRoundTrip("home", witness, 40));
+        city.advanceMillis(30_000);
+        city.submitTask("home", createFailoverTask("camera").setLatencyLimitMs(20));
+        dropWritesOfHome();
+        Answer first = city.callSite("home", OFFLOAD.toBuilder()).getAnswer();
+        FrameCapture listings = city.interceptFrames(isFrom("d").and(hasMessage(SiteMessage::hasListing)));
+        cutPower("home");
+        city.advanceMillis(4300);
+        var _ = city.startRequest(
+                "a", ClientRequest.newBuilder().setCancelTaskId("camera").setOrigin("home"));
+        city.advanceMillis(200);
+
+        listings.deliverFrames();
+        city.advanceMillis(3000);
+
+        assertThat(city.listRunningSites("camera")).isEmpty();
+        assertThat(askWitness("a", OFFLOAD.toBuilder()).getAnswer()).isEqualTo(first);
+    }
+
+    @Test
     void repeatsTheAnswerOfAPreparedOffloadThatNoWitnessHasStored() {
         var _ = new StateRecorder(city.getSimulation(), (_, _) -> 100_000);
         city.submitTask("home", createFailoverTask("camera"));
