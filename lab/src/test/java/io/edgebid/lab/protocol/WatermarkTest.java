@@ -78,7 +78,8 @@ class WatermarkTest extends AbstractProtocolTest {
     void shedsThousandsOfTasksThatItCannotRankAtEveryTick() {
         overloadLargeOrigin(10);
 
-        city.advanceMillis(1500);
+        // One window in each tick would need seven ticks.
+        city.advanceMillis(500);
 
         assertThat(city.getSite(ORIGIN).getCommitted().getAcceleratorSlots()).isEqualTo(500);
     }

@@ -618,7 +618,8 @@ public final class Node implements NodeService, PausableNode, FrameReceiver {
 
     private void send(NodeId destination, Frame frame) {
         if (destination.equals(settings.id())) {
-            // What a leader sends itself has passed no boundary. Requests and reports carry what clients and tasks wrote.
+            // What a leader sends itself has passed no boundary. Requests and reports carry what clients and tasks
+            // wrote.
             loop.execute(() -> routeFrame(destination, frame, loop.nanoTime(), /* validated= */ isFromLeader(frame)));
         } else {
             platform.network().send(destination, frame);
