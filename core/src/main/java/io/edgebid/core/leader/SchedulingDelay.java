@@ -24,6 +24,11 @@ public final class SchedulingDelay {
         return Math.clamp(averageNanos / SATURATED_DELAY, 1, MAX_TIMEOUT_FACTOR);
     }
 
+    /** Returns the average lateness, or 0 if that is as on an idle host. */
+    public long getBusyDelayNanos() {
+        return isBusy() ? (long) averageNanos : 0;
+    }
+
     public boolean isBusy() {
         return averageNanos > IDLE_DELAY;
     }

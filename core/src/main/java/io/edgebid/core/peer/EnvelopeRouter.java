@@ -85,12 +85,14 @@ public final class EnvelopeRouter {
             if (envelope.getEchoDelayNanos() <= MAX_ECHO_DELAY) {
                 long delayNanos = Timing.subtractDrift(envelope.getEchoDelayNanos());
                 long rttNanos = Math.max(0, arrivalNanos - echo.getNanos() - delayNanos);
-                long driftMarginNanos = envelope.getEchoDelayNanos() - delayNanos;
+                // Each end waits for a processor as it sends and as it receives, partly where no timestamp shows it.
+                long schedulingNanos = context.getTimers().getDelay().getBusyDelayNanos() + envelope.getSchedulingDelayNanos();
+                long uncertainNanos = envelope.getEchoDelayNanos() - delayNanos + 2 * schedulingNanos;
                 boolean queued = peers.getSampleDelay().isCausedByBurst(context.getNowNanos());
                 peers.getSampleDelay().recordSample(rttNanos, peer.getRtt());
                 peer.getRtt()
                         .addSample(
-                                echo.getNanos(), rttNanos, driftMarginNanos, newer && hasProbeReply(envelope), queued);
+                                echo.getNanos(), rttNanos, Math.min(uncertainNanos, rttNanos), newer && hasProbeReply(envelope), queued);
             }
         }
         if (InlineStateQueue.containsState(envelope.getMessagesList())) {
@@ -127,6 +129,7 @@ public final class EnvelopeRouter {
                 .addAllVoters(voters.get())
                 .setFormatVersion(context.getLedger().getFormatVersion())
                 .setLacksStateStore(!hasStateStores.getAsBoolean())
+                .setSchedulingDelayNanos(context.getTimers().getDelay().getBusyDelayNanos())
                 .setRadiusNanos(peers.getOwnRadiusNanos());
         ownVoterCount = header.getVotersCount();
         // The next leader may lack a nonce that has not committed, and would take its positions for lost.
@@ -244,17 +247,15 @@ public final class EnvelopeRouter {
      */
     public List<Integer> chooseNodes(Peer peer) {
         boolean allConnected = Math.max(ownVoterCount, peer.getVoters().size()) <= Site.MIN_VOTER_COUNT;
-        // A measurement without a receipt is the previous leader's, and so is the route.
-        boolean leaderKnown = peer.getReceiptNanos() != Timing.NEVER
-                || (!allConnected && peer.getRtt().isMeasured());
-        if (leaderKnown && !peers.isSilent(peer)) {
+        // Without a receipt, the route is the previous leader's or a guess. Any node relays.
+        if ((peer.getReceiptNanos() != Timing.NEVER || !allConnected) && !peers.isSilent(peer)) {
             return List.of(peer.getLeader());
         }
         long silenceNanos = peer.getSilenceNanos(context.getNowNanos());
         if (silenceNanos < Timing.READINESS_TIMEOUT || peer.getVoters().isEmpty()) {
             List<Integer> followers = new ArrayList<>(peer.getVoters());
             followers.removeAll(List.of(peer.getLeader()));
-            if (allConnected || !leaderKnown || followers.isEmpty()) {
+            if (allConnected || followers.isEmpty()) {
                 return peer.getVoters();
             }
             return List.of(

@@ -39,7 +39,7 @@ public final class RttEstimator {
     /** Suffix minima of the samples: each is lower than all that follow it. */
     private final Deque<Sample> recent = new ArrayDeque<>();
 
-    /** The latest probe samples, outliers too, without their margin for clock drift. */
+    /** The latest probe samples, outliers too, without their uncertain part. */
     private final Deque<Long> probeSamples = new ArrayDeque<>();
 
     /** Replaces every sample, unless it is negative. */
@@ -153,18 +153,18 @@ public final class RttEstimator {
     /**
      * Only probe samples enter the window: the others come in bursts, when queueing delay is highest.
      *
-     * @param driftMarginNanos the part of {@code rttNanos} that allows for a fast clock at the peer
+     * @param uncertainNanos the part of {@code rttNanos} that a fast clock at the peer, or waits for processors, may explain
      * @param queued whether this site's burst is delaying its samples. A settled window then takes one per {@link
      *     Timing#LINK_TIMEOUT}, whatever its value, or the burst would put the room for tight limits out of reach
      */
-    void addSample(long startNanos, long rttNanos, long driftMarginNanos, boolean probe, boolean queued) {
+    void addSample(long startNanos, long rttNanos, long uncertainNanos, boolean probe, boolean queued) {
         if (pinnedNanos >= 0) {
             recent.clear();
             recent.add(new Sample(startNanos, pinnedNanos));
             return;
         }
         if (probe) {
-            addProbeSample(rttNanos - driftMarginNanos);
+            addProbeSample(rttNanos - uncertainNanos);
         }
         if (recent.isEmpty() || startNanos >= recent.getLast().startNanos()) {
             while (!recent.isEmpty() && recent.getLast().rttNanos() >= rttNanos) {

@@ -4,6 +4,7 @@ import static io.edgebid.lab.simulation.CityFixture.createTask;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.edgebid.core.model.NodeId;
+import io.edgebid.lab.scenario.WorkloadEvent.DiskState;
 import io.edgebid.lab.simulation.CityFixture;
 import io.edgebid.lab.simulation.SimulatedNode;
 import io.edgebid.lab.simulation.SimulationListener;
@@ -20,20 +21,27 @@ class EnvelopeRoutingTest {
     @Test
     void newLeaderAddressesOnlyTheOtherSitesLeader() {
         city.advanceMillis(3000);
-        Set<NodeId> receivers = new HashSet<>();
-        city.getSimulation().addListener(new SimulationListener() {
-            @Override
-            public void onSend(Transmission sent, boolean completed) {
-                if (sent.frame().hasEnvelope() && sent.sender().site().equals("a")) {
-                    receivers.add(sent.receiver());
-                }
-            }
-        });
+        Set<NodeId> receivers = recordReceivers();
 
         city.getLeader("a").kill();
         city.advanceMillis(3000);
 
         assertThat(receivers).containsExactly(city.getLeader("b").getId());
+    }
+
+    @Test
+    void restartedSiteAddressesOneVoterAndThenTheLeader() {
+        city.getLeader("b").kill();
+        city.advanceMillis(1000);
+        city.getNode("b", 0).restart(DiskState.INTACT);
+        city.advanceMillis(10_000);
+        city.listNodes("a").forEach(SimulatedNode::kill);
+        Set<NodeId> receivers = recordReceivers();
+
+        city.listNodes("a").forEach(node -> node.restart(DiskState.INTACT));
+        city.advanceMillis(5000);
+
+        assertThat(receivers).containsExactlyInAnyOrder(city.getNode("b", 0).getId(), city.getLeader("b").getId());
     }
 
     @Test
@@ -47,5 +55,19 @@ class EnvelopeRoutingTest {
         city.advanceMillis(1200);
 
         assertThat(city.offloadTask("a", "camera").getSite()).isEqualTo("b");
+    }
+
+    /** Returns the nodes to which site a sends envelopes from now on. */
+    private Set<NodeId> recordReceivers() {
+        Set<NodeId> receivers = new HashSet<>();
+        city.getSimulation().addListener(new SimulationListener() {
+            @Override
+            public void onSend(Transmission sent, boolean completed) {
+                if (sent.frame().hasEnvelope() && sent.sender().site().equals("a")) {
+                    receivers.add(sent.receiver());
+                }
+            }
+        });
+        return receivers;
     }
 }

@@ -9,12 +9,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.edgebid.core.proto.Answer;
 import io.edgebid.core.proto.CandidateView;
 import io.edgebid.core.proto.PeerSummary;
+import io.edgebid.lab.emulation.Slowdown;
 import io.edgebid.lab.simulation.CityFixture;
 import io.edgebid.lab.simulation.Transmission;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The latency limit holds when links change, and in a city too large to watch every link. */
 class LatencyTest extends AbstractProtocolTest {
@@ -58,6 +60,28 @@ class LatencyTest extends AbstractProtocolTest {
 
         assertRunningAt("tight", SPARE);
         assertExecutionSites("loose", HOST);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {ORIGIN, HOST})
+    void taskStaysWhileWaitsForProcessorsExplainItsRoundTrip(String starvedSite) {
+        city = CityFixture.builder()
+                .addSite(ORIGIN, 3, 0)
+                .addSites(HOST)
+                .addSite(createSiteWithOneWorker(SPARE, 2))
+                .startCity();
+        assertPlaced(submitToHost(ORIGIN, createTask(TASK).setLatencyLimitMs(20), HOST), HOST);
+
+        city.listNodes(starvedSite).forEach(node -> node.setSlowdown(new Slowdown(node.getId(), 0, 0.03)));
+        // The simulator's frames wait for no processor once they are sent.
+        city.setRoundTrip(ORIGIN, HOST, 30);
+        city.advanceMillis(15_000);
+        assertExecutionSites(TASK, HOST);
+
+        city.listNodes(starvedSite).forEach(node -> node.setSlowdown(new Slowdown(node.getId(), 0, 1)));
+        // Most samples of the window must be from afterwards, and a steady link is probed every 2 s.
+        city.advanceMillis(35_000);
+        assertRunningAt(TASK, SPARE);
     }
 
     @Test
