@@ -54,7 +54,7 @@ public final class MachineSelector {
 
     /**
      * Only as a last resort does a task get a machine on which it has failed, and after that, if it runs nowhere, what
-     * is quarantined.
+     * is quarantined or starved.
      */
     public Admission selectMachine(String origin, AnnouncementOrBuilder terms, IntPredicate isEligible) {
         TaskSpec spec = terms.getSpec();
@@ -74,7 +74,9 @@ public final class MachineSelector {
                             : devices.refineReason(
                                     reason, spec, isEligible.and(machine -> canTakeTasks(machine, spec))));
         }
-        if (!terms.hasFailures() && !capacity.hasQuarantines()) {
+        if (!terms.hasFailures()
+                && !capacity.hasQuarantines()
+                && workers.getStarvedWorkers().isEmpty()) {
             return any;
         }
         IntPredicate isHealthy = canStart.and(machine -> hasHealthyRoom(machine, spec));
@@ -115,7 +117,9 @@ public final class MachineSelector {
 
     /** Returns false if {@link #planReservation} returns null whatever the projection. */
     public boolean mayPlanReservation(int machine, TaskSpec spec) {
-        return canTakeTasks(machine, spec) && !capacity.getHealth(machine).getQuarantined();
+        return canTakeTasks(machine, spec)
+                && !capacity.getHealth(machine).getQuarantined()
+                && !workers.getStarvedWorkers().containsMachine(machine);
     }
 
     /** Returns what the task takes on the machine, with the weights of a model server that has no task there yet. */
@@ -231,6 +235,7 @@ public final class MachineSelector {
         MachineHealth health = capacity.getHealth(machine);
         long slotCount = capacity.getFreeOnMachine(machine).acceleratorSlots() - health.getQuarantinedSlotsCount();
         return !health.getQuarantined()
+                && !workers.getStarvedWorkers().containsMachine(machine)
                 && spec.getAcceleratorSlots() <= Math.max(0, slotCount)
                 && devices.fitsMachine(machine, spec, health.getQuarantinedSlotsList());
     }

@@ -68,7 +68,10 @@ final class RestartPlanner {
             return;
         }
         boolean fits = reassignOnMachine(reservation);
-        if (!fits || !workers.isAvailable(reservation.getMachine())) {
+        // A first start stays where it was prepared.
+        boolean starved = reservation.getStartCount() > 0
+                && workers.getStarvedWorkers().containsMachine(reservation.getMachine());
+        if (!fits || starved || !workers.isAvailable(reservation.getMachine())) {
             fits |= changeMachine(reservation, admitElsewhere(reservation, _ -> true));
         } else if (!backoff.isWaiting(reservation) && shouldLeave(reservation)) {
             // The move follows the backoff, so moving never makes a task restart sooner.

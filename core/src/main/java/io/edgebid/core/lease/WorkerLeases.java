@@ -44,6 +44,7 @@ public final class WorkerLeases {
     private final WorkerCommands commands;
     private final WorkerCapabilities capabilities;
     private final ShutdownMonitor shutdowns;
+    private final StarvedWorkers starvedWorkers = new StarvedWorkers();
     private int previousLeader = -1;
     private long previousLeaderEndNanos;
 
@@ -72,6 +73,10 @@ public final class WorkerLeases {
 
     public CommitteeRetirement getCommittees() {
         return committees;
+    }
+
+    public StarvedWorkers getStarvedWorkers() {
+        return starvedWorkers;
     }
 
     public WorkerCommands getCommands() {
@@ -185,6 +190,7 @@ public final class WorkerLeases {
                 renew(session);
             }
         }
+        starvedWorkers.update(sessionsByNode.values());
         committees.tick();
         shutdowns.tick();
     }

@@ -7,6 +7,7 @@ import io.edgebid.core.proto.LeaseId;
 import io.edgebid.core.proto.ModelDeviceNeeds;
 import io.edgebid.core.proto.ModelFetch;
 import io.edgebid.core.proto.ModelServerLimits;
+import io.edgebid.core.proto.ProcessorReport;
 import io.edgebid.core.proto.TaskSpec;
 import io.edgebid.core.proto.WorkerCommand;
 import io.edgebid.core.proto.WorkerReport;
@@ -41,6 +42,7 @@ final class WorkerSession {
     boolean runsProcesses;
     int formatVersion;
     boolean lacksStateStore;
+    ProcessorReport processor = ProcessorReport.getDefaultInstance();
     /** Empty if the node can run any model. */
     List<String> models = List.of();
 
@@ -95,6 +97,7 @@ final class WorkerSession {
         shuttingDown = report.getShuttingDown();
         released = report.getLeaseReleased();
 
+        processor = report.getProcessor();
         models = report.getModelsList();
         runsProcesses = report.getRunsProcesses();
         formatVersion = report.getFormatVersion();

@@ -86,13 +86,18 @@ public final class EnvelopeRouter {
                 long delayNanos = Timing.subtractDrift(envelope.getEchoDelayNanos());
                 long rttNanos = Math.max(0, arrivalNanos - echo.getNanos() - delayNanos);
                 // Each end waits for a processor as it sends and as it receives, partly where no timestamp shows it.
-                long schedulingNanos = context.getTimers().getDelay().getBusyDelayNanos() + envelope.getSchedulingDelayNanos();
+                long schedulingNanos =
+                        context.getTimers().getDelay().getBusyDelayNanos() + envelope.getSchedulingDelayNanos();
                 long uncertainNanos = envelope.getEchoDelayNanos() - delayNanos + 2 * schedulingNanos;
                 boolean queued = peers.getSampleDelay().isCausedByBurst(context.getNowNanos());
                 peers.getSampleDelay().recordSample(rttNanos, peer.getRtt());
                 peer.getRtt()
                         .addSample(
-                                echo.getNanos(), rttNanos, Math.min(uncertainNanos, rttNanos), newer && hasProbeReply(envelope), queued);
+                                echo.getNanos(),
+                                rttNanos,
+                                Math.min(uncertainNanos, rttNanos),
+                                newer && hasProbeReply(envelope),
+                                queued);
             }
         }
         if (InlineStateQueue.containsState(envelope.getMessagesList())) {

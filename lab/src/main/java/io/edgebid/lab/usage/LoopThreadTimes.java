@@ -1,6 +1,7 @@
 package io.edgebid.lab.usage;
 
-import io.edgebid.lab.usage.KernelCounters.ThreadTimes;
+import io.edgebid.node.transport.SchedulerCounters;
+import io.edgebid.node.transport.SchedulerCounters.ThreadTimes;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.file.Path;
@@ -26,7 +27,7 @@ final class LoopThreadTimes implements AutoCloseable {
     ThreadTimes readTimes() throws IOException {
         ThreadTimes busiest = ZERO;
         for (int index = 0; index < files.size(); index++) {
-            ThreadTimes times = KernelCounters.readThreadTimes(files.get(index));
+            ThreadTimes times = SchedulerCounters.readThreadTimes(files.get(index));
             ThreadTimes previous = previousTimes.set(index, times);
             if (times.runningNanos() - previous.runningNanos() >= busiest.runningNanos()) {
                 busiest = new ThreadTimes(

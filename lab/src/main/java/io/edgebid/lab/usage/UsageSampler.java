@@ -9,6 +9,7 @@ import io.edgebid.core.model.NodeId;
 import io.edgebid.node.platform.Disk;
 import io.edgebid.node.platform.EventLoop;
 import io.edgebid.node.runtime.NodeStatus;
+import io.edgebid.node.transport.SchedulerCounters;
 import io.edgebid.node.transport.SendCounters;
 import java.io.FileOutputStream;
 import java.io.IOException;
@@ -62,7 +63,7 @@ public final class UsageSampler {
 
     /** Must be called on the API's thread. {@code statusReader} is called on the event loop. */
     public Reply startSampling(SamplingPlan plan, SendCounters sendCounters, Supplier<NodeStatus> statusReader) {
-        if (KernelCounters.isSupported()) {
+        if (SchedulerCounters.isSupported()) {
             Path apiFile = findThreadFile();
             Thread previous = thread;
             thread = Thread.ofPlatform().daemon().name("usage").start(() -> {
@@ -91,7 +92,7 @@ public final class UsageSampler {
 
     private static Path findThreadFile() {
         try {
-            return KernelCounters.findThreadFile();
+            return SchedulerCounters.findThreadFile();
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
@@ -109,7 +110,7 @@ public final class UsageSampler {
 
         private static BitSet readAllowedCores() {
             try {
-                return KernelCounters.readAllowedCores();
+                return SchedulerCounters.readAllowedCores();
             } catch (IOException e) {
                 throw new UncheckedIOException(e);
             }
@@ -154,12 +155,12 @@ public final class UsageSampler {
         private Map<Counter, Long> takeSample() throws IOException {
             Map<Counter, Long> sample = new EnumMap<>(Counter.class);
             addRoleTimes(sample);
-            KernelCounters.ThreadTimes loopTimes = loopThreads.readTimes();
+            SchedulerCounters.ThreadTimes loopTimes = loopThreads.readTimes();
             sample.put(Counter.LOOP_RUNNING_NS, loopTimes.runningNanos());
             sample.put(Counter.LOOP_RUNNABLE_NS, loopTimes.runnableNanos());
             sample.put(
                     Counter.API_RUNNING_NS,
-                    KernelCounters.readThreadTimes(apiFile).runningNanos());
+                    SchedulerCounters.readThreadTimes(apiFile).runningNanos());
             sample.put(Counter.PROCESS_RUNNING_NS, Sources.SYSTEM.getProcessCpuTime());
             for (GarbageCollectorMXBean collector : Sources.COLLECTORS) {
                 sample.merge(Counter.GC_PAUSE_NS, MILLISECONDS.toNanos(collector.getCollectionTime()), Long::sum);

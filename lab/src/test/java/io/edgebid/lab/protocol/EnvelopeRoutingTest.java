@@ -41,7 +41,9 @@ class EnvelopeRoutingTest {
         city.listNodes("a").forEach(node -> node.restart(DiskState.INTACT));
         city.advanceMillis(5000);
 
-        assertThat(receivers).containsExactlyInAnyOrder(city.getNode("b", 0).getId(), city.getLeader("b").getId());
+        assertThat(receivers)
+                .containsExactlyInAnyOrder(
+                        city.getNode("b", 0).getId(), city.getLeader("b").getId());
     }
 
     @Test

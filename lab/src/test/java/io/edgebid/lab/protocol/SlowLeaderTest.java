@@ -49,6 +49,27 @@ class SlowLeaderTest extends AbstractProtocolTest {
     }
 
     @Test
+    void handsOverAlthoughItIsBusy() {
+        leader.setStepNanos(Timing.fromMillis(2));
+        submitSteadily(1000);
+        assertThat(city.getLeader(ORIGIN)).isEqualTo(leader);
+
+        slowDown(0.3, List.of(leader));
+        submitSteadily(4000);
+
+        assertThat(city.getLeader(ORIGIN)).isNotEqualTo(leader);
+    }
+
+    @Test
+    void handsOverAgainIfItsSuccessorBecomesSlow() {
+        slowDown(0.1, List.of(leader));
+        SimulatedNode successor = listLeaders(3000).getLast();
+        slowDown(0.1, List.of(successor));
+
+        assertThat(listLeaders(3000)).hasSize(2).startsWith(successor).doesNotContain(leader);
+    }
+
+    @Test
     void skipsAFollowerThatIsSlowToo() {
         List<SimulatedNode> others =
                 city.listNodes(ORIGIN).stream().filter(node -> node != leader).toList();
@@ -59,9 +80,10 @@ class SlowLeaderTest extends AbstractProtocolTest {
         assertThat(listLeaders(10_000)).containsExactly(leader, others.getLast());
     }
 
-    @Test
-    void staysIfEveryVoterIsSlow() {
-        slowDown(0.1, city.listNodes(ORIGIN));
+    @ParameterizedTest
+    @ValueSource(doubles = {0.1, 0.3, 0.5, 0.7})
+    void staysIfEveryVoterIsSlow(double fraction) {
+        slowDown(fraction, city.listNodes(ORIGIN));
 
         assertThat(listLeaders(70_000)).containsExactly(leader);
     }
@@ -85,6 +107,13 @@ class SlowLeaderTest extends AbstractProtocolTest {
             leader.resume();
 
             assertThat(listLeaders(10)).containsExactly(leader);
+        }
+    }
+
+    private void submitSteadily(int durationMillis) {
+        for (String id : createIds(TASK + durationMillis, durationMillis / 20)) {
+            var _ = city.startSubmit(ORIGIN, createTask(id).setMemoryMib(1).setUplinkMbps(0));
+            city.advanceMillis(20);
         }
     }
 

@@ -3,6 +3,7 @@ package io.edgebid.lab.usage;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.edgebid.core.model.NodeId;
+import io.edgebid.node.transport.SchedulerCounters;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -68,7 +69,7 @@ class UsageTest {
                 cpu2 1 0 0 0 0 0 0 0 0 0
                 cpu3 0 0 0 1 0 0 0 0 0 0
                 intr 5
-                """, KernelCounters.parseAllowedCores("Name:\tjava\nCpus_allowed_list:\t0,2-3\n"), sample);
+                """, SchedulerCounters.parseAllowedCores("Name:\tjava\nCpus_allowed_list:\t0,2-3\n"), sample);
 
         assertThat(sample)
                 .isEqualTo(Map.of(

@@ -25,6 +25,11 @@ public interface EventLoop {
         return List.of(this::execute);
     }
 
+    /** Called on the loop. It costs several system calls. */
+    default LoopTimes readTimes() {
+        return new LoopTimes(getProcessorNanos(), 0, 0);
+    }
+
     /** Runs {@code task} after those already queued, never inside this call. Callable from any thread. */
     void execute(Runnable task);
 

@@ -286,15 +286,18 @@ final class RaftMember {
         // If the last transfer has not ended the saturation, that follows the leadership, and each voter would pass it
         // on.
         boolean futile = scheduler.isSaturated() && nowNanos - receivedTransferNanos < MIN_TRANSFER_INTERVAL_NANOS;
-        if (leadershipTerm != 0
-                && !futile
-                && nowNanos >= nextTransferNanos
-                && nowNanos - leadershipNanos > Timing.WORKER_HEARTBEAT_INTERVAL) {
+        if (!futile && nowNanos >= nextTransferNanos && nowNanos - leadershipNanos > Timing.WORKER_HEARTBEAT_INTERVAL) {
+            transferLeadership(successorNode);
+        }
+    }
+
+    void transferLeadership(int successorNode) {
+        if (leadershipTerm != 0) {
             listResponsiveVoters().stream()
                     .filter(voter -> voter.node() == successorNode)
                     .findFirst()
                     .ifPresent(successor -> {
-                        nextTransferNanos = nowNanos + MIN_TRANSFER_INTERVAL_NANOS;
+                        nextTransferNanos = local.getLoop().nanoTime() + MIN_TRANSFER_INTERVAL_NANOS;
                         transferLeadership(successor, () -> {});
                     });
         }

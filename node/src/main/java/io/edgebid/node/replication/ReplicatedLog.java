@@ -67,6 +67,9 @@ public interface ReplicatedLog extends Quorum {
     /** Passes leadership to another voter, if this node has it and one responds, then runs {@code onFinished}. */
     void transferLeadership(Runnable onFinished);
 
+    /** Passes leadership to {@code node}, if this node has it and that voter responds. */
+    void transferLeadership(int node);
+
     /** Passes leadership to a voter with better links, unless this node does not lead, has only just begun, or did so lately. */
     void offerLeadership(int node);
 

@@ -376,6 +376,11 @@ public final class SiteLog implements ReplicatedLog {
     }
 
     @Override
+    public void transferLeadership(int node) {
+        loop.execute(() -> findMember().ifPresent(member -> member.transferLeadership(node)));
+    }
+
+    @Override
     public void offerLeadership(int node) {
         loop.execute(() -> findMember().ifPresent(member -> member.offerLeadership(node)));
     }

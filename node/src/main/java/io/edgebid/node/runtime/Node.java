@@ -83,7 +83,8 @@ public final class Node implements NodeService, PausableNode, FrameReceiver {
     private final NodeLifecycle lifecycle;
     private final SchedulingDelay schedulingDelay = new SchedulingDelay();
     private final UplinkMonitor uplink;
-    private final SlowLeaderMonitor slowLeaderMonitor;
+    private final SlowLeaderMonitor slowLeaderMonitor = new SlowLeaderMonitor();
+    private final ProcessorMeter processorMeter;
     private Directory directory;
     /** As of the last step. Empty on a node that is no member of the log's group. */
     private List<Integer> voters = List.of();
@@ -138,7 +139,8 @@ public final class Node implements NodeService, PausableNode, FrameReceiver {
         this.replica = new LedgerReplica(site, loop, observer, this::startLeading, this::stopLeading);
         this.log = new SiteLog(settings.id(), site, platform, replica, settings.snapshotInterval());
         this.uplink = new UplinkMonitor(loop, log::offerLeadership);
-        this.slowLeaderMonitor = new SlowLeaderMonitor(loop, () -> !isStopped() && log.isVoter(), log::offerLeadership);
+        this.processorMeter =
+                new ProcessorMeter(loop, () -> !isStopped(), () -> leadership != null, this::checkProcessor);
         this.lifecycle = new NodeLifecycle(loop, log, worker, forwarder, leaders);
     }
 
@@ -150,6 +152,7 @@ public final class Node implements NodeService, PausableNode, FrameReceiver {
         }
         worker.recoverExecutions(executionFile.readExecutions(), loop.nanoTime());
         log.start();
+        processorMeter.start();
         stepWorker();
     }
 
@@ -345,7 +348,7 @@ public final class Node implements NodeService, PausableNode, FrameReceiver {
 
     private void handleWorkerReport(int node, WorkerReport report) {
         if (node != settings.id().index()) {
-            slowLeaderMonitor.recordReport(node, report);
+            slowLeaderMonitor.recordReport(node, report, processorMeter.getSustainedWaitRatio(), loop.nanoTime());
         }
         submitInput(Lane.WORKER, controller -> controller.handleWorkerReport(node, report, loop.nanoTime()));
     }
@@ -468,9 +471,9 @@ public final class Node implements NodeService, PausableNode, FrameReceiver {
             NodeId previousLeader = leaders.getLeader();
             if (previousLeader != null && !previousLeader.equals(settings.id())) {
                 controller.setPreviousLeader(previousLeader.index());
+                slowLeaderMonitor.recordLeaderChange(loop.nanoTime());
             }
             uplink.recordDirectEnvelope();
-            slowLeaderMonitor.recordLeadership();
             leadership = new LeaderRuntime(
                     context, controller, log, replica, loop, this::sendAsLeader, observer, this::abandonTerm);
         }
@@ -546,7 +549,6 @@ public final class Node implements NodeService, PausableNode, FrameReceiver {
             worker.step(loop.nanoTime());
             requestExtension();
             probeSilentLeader();
-            slowLeaderMonitor.startSampling();
             blobs.tick();
             long nowNanos = loop.nanoTime();
             long dueNanos = nowNanos + Timing.computeTickDelay(nowNanos);
@@ -554,6 +556,12 @@ public final class Node implements NodeService, PausableNode, FrameReceiver {
                 schedulingDelay.addSample(dueNanos, loop.nanoTime());
                 stepWorker();
             });
+        }
+    }
+
+    private void checkProcessor(ProcessorMeter.Sample sample) {
+        if (leadership != null) {
+            slowLeaderMonitor.selectSuccessor(sample, voters, loop.nanoTime()).ifPresent(log::transferLeadership);
         }
     }
 
@@ -591,8 +599,7 @@ public final class Node implements NodeService, PausableNode, FrameReceiver {
     }
 
     private void sendWorkerReport(WorkerReport report) {
-        sendToLeader(Frame.newBuilder()
-                .setWorkerReport(report.toBuilder().setProcessorAvailable(slowLeaderMonitor.isProcessorAvailable())));
+        sendToLeader(Frame.newBuilder().setWorkerReport(report.toBuilder().setProcessor(processorMeter.getReport())));
     }
 
     private void sendToLeader(Frame.Builder frame) {

@@ -2,123 +2,115 @@ package io.edgebid.node.runtime;
 
 import io.edgebid.core.model.Timing;
 import io.edgebid.core.proto.WorkerReport;
-import io.edgebid.node.platform.EventLoop;
+import io.edgebid.node.runtime.ProcessorMeter.Sample;
+import java.util.List;
 import java.util.Map;
+import java.util.OptionalInt;
 import java.util.TreeMap;
-import java.util.function.BooleanSupplier;
-import java.util.function.IntConsumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Notices that a voter waits for a processor while others of its site do not. Lateness that its own work explains does not
- * count, since a successor would have the same work (journal/slow-machines.md).
+ * Chooses a successor for a leader that waits for a processor. For each follower, it sums the time that this follower would
+ * have saved, and hands over once that exceeds the cost of a transfer. So transfers never cost more than the waits that they
+ * end (journal/slow-machines.md).
  */
 final class SlowLeaderMonitor {
     private static final Logger LOGGER = LoggerFactory.getLogger(SlowLeaderMonitor.class);
 
-    /** Shares no factor with a tick or the period of a processor quota, so the samples fall on every phase of those. */
-    private static final long SAMPLE_INTERVAL = Timing.fromMillis(137);
+    /** Of an election, and a commit of the new leader. */
+    private static final long IDLE_TRANSFER_COST = Timing.fromMillis(200);
 
-    /** Several times the lateness of a timer on a host with idle cores. */
-    private static final long MIN_STALL = Timing.fromMillis(10);
+    /** The successor of a busy leader repeats about this much of its work, and starts with cold code. */
+    private static final long REPEATED_WORK_DURATION = Timing.fromMillis(1000);
 
-    /** Of the last eight samples. A pause or a few collections stall fewer. */
-    private static final int MIN_STALL_COUNT = 4;
+    /** A successor's wait ratio must be lower by this factor, since it will rise with the load. */
+    private static final int MIN_GAIN_FACTOR = 2;
 
-    /** After stalls that began with this node's leadership, and so would follow that to a successor. */
-    private static final long OFFER_DELAY = Timing.fromMillis(30_000);
+    /** No machine is expected to do better under load. */
+    private static final double MIN_WAIT_RATIO = 0.25;
 
-    private final EventLoop loop;
-    private final BooleanSupplier isVoter;
-    private final IntConsumer onSlow;
-    /** When each node that is fit to lead last told this one, as its leader. */
-    private final Map<Integer, Long> reportNanosByNode = new TreeMap<>();
+    /** Higher ratios all mean that a machine cannot lead. They differ only by how little work it has. */
+    private static final double MAX_WAIT_RATIO = 10;
 
-    /** One bit for each sample, the latest lowest. */
-    private byte stalls;
+    /** Waits for less of the time than this are not worth a transfer, however long they go on. */
+    private static final double NEGLIGIBLE_SHARE = 0.02;
 
-    /** The first stall since the latest time without any. */
-    private long firstStallNanos;
+    /** For this long after a change of leader, the next costs more, since the waits may follow the leadership. */
+    private static final long PROBATION_DURATION = Timing.fromMillis(30_000);
 
-    private long leadershipNanos = Timing.NEVER;
-    private long nextOfferNanos = Timing.NEVER;
+    private static final int PROBATION_COST_FACTOR = 4;
 
-    private boolean sampling;
-    /** Since the latest time without stalls. */
-    private boolean warned;
+    private static final class Follower {
+        long reportNanos;
+        double waitRatio;
+        /** Than this leader at the time of the report. A later ratio would not show whether a common cause affects both. */
+        boolean faster;
 
-    /** {@code onSlow} gets, in turn, each node that would lead better. */
-    SlowLeaderMonitor(EventLoop loop, BooleanSupplier isVoter, IntConsumer onSlow) {
-        this.loop = loop;
-        this.isVoter = isVoter;
-        this.onSlow = onSlow;
+        double savedNanos;
     }
 
-    /** Samples for as long as this node votes, since that costs wake-ups. */
-    void startSampling() {
-        if (sampling || !isVoter.getAsBoolean()) {
+    private final Map<Integer, Follower> followersByNode = new TreeMap<>();
+    private long changeNanos = Timing.NEVER;
+    /** Of the time, as a moving average. */
+    private double workShare;
+
+    void recordLeaderChange(long nowNanos) {
+        followersByNode.clear();
+        changeNanos = nowNanos;
+    }
+
+    void recordReport(int node, WorkerReport report, double ownWaitRatio, long nowNanos) {
+        if (!report.hasProcessor() || report.getDiskSlow() || report.getEvacuating() || report.getShuttingDown()) {
+            followersByNode.remove(node);
             return;
         }
-        sampling = true;
-        long dueNanos = loop.nanoTime() + SAMPLE_INTERVAL;
-        long startProcessorNanos = loop.getProcessorNanos();
-        loop.schedule(SAMPLE_INTERVAL, () -> {
-            addSample(loop.nanoTime() - dueNanos - (loop.getProcessorNanos() - startProcessorNanos));
-            sampling = false;
-            startSampling();
-        });
+        Follower follower = followersByNode.computeIfAbsent(node, _ -> new Follower());
+        follower.reportNanos = nowNanos;
+        follower.waitRatio = report.getProcessor().getWaitRatio();
+        follower.faster = computeMaxWaitRatio(follower) < Math.min(ownWaitRatio, MAX_WAIT_RATIO);
     }
 
-    void recordLeadership() {
-        leadershipNanos = loop.nanoTime();
-    }
-
-    boolean isProcessorAvailable() {
-        return sampling && stalls == 0;
-    }
-
-    void recordReport(int node, WorkerReport report) {
-        if (report.getProcessorAvailable()
-                && !(report.getDiskSlow() || report.getEvacuating() || report.getShuttingDown())) {
-            reportNanosByNode.put(node, loop.nanoTime());
-        } else {
-            reportNanosByNode.remove(node);
-        }
-    }
-
-    private void addSample(long stallNanos) {
-        firstStallNanos = stalls == 0 ? loop.nanoTime() : firstStallNanos;
-        stalls = (byte) (stalls << 1 | (stallNanos >= MIN_STALL ? 1 : 0));
-        warned &= stalls != 0;
-        if (Integer.bitCount(Byte.toUnsignedInt(stalls)) < MIN_STALL_COUNT) {
-            return;
-        }
-        if (firstStallNanos >= leadershipNanos && firstStallNanos - leadershipNanos < Byte.SIZE * SAMPLE_INTERVAL) {
-            nextOfferNanos = leadershipNanos + OFFER_DELAY;
-        }
-        if (loop.nanoTime() < nextOfferNanos) {
-            return;
-        }
-        reportNanosByNode.forEach((node, reportNanos) -> {
-            // An earlier report cannot tell whether the cause of the stalls affects that node too.
-            if (reportNanos - firstStallNanos >= 2 * SAMPLE_INTERVAL
-                    && loop.nanoTime() - reportNanos < Timing.WORKER_HEARTBEAT_INTERVAL + Timing.REPLY_TIMEOUT) {
-                warnOnce(node);
-                onSlow.accept(node);
+    /** Takes a sample of this leader, and returns the one of {@code voters} to which it should now hand over. */
+    OptionalInt selectSuccessor(Sample sample, List<Integer> voters, long nowNanos) {
+        workShare = (workShare + (double) sample.workNanos() / sample.elapsedNanos()) / 2;
+        double costNanos = (IDLE_TRANSFER_COST + workShare * REPEATED_WORK_DURATION)
+                * (nowNanos - changeNanos < PROBATION_DURATION ? PROBATION_COST_FACTOR : 1);
+        boolean due = false;
+        int bestNode = -1;
+        double bestRatio = MAX_WAIT_RATIO;
+        for (int node : voters) {
+            Follower follower = followersByNode.get(node);
+            if (follower == null) {
+                continue;
             }
-        });
+            double savedNanos = sample.waitNanos()
+                    - computeMaxWaitRatio(follower) * sample.workNanos()
+                    - NEGLIGIBLE_SHARE * Math.min(sample.elapsedNanos(), Timing.WORKER_HEARTBEAT_INTERVAL);
+            follower.savedNanos = Math.clamp(follower.savedNanos + savedNanos, 0.0, costNanos);
+            if (follower.faster
+                    && nowNanos - follower.reportNanos < Timing.WORKER_HEARTBEAT_INTERVAL + Timing.REPLY_TIMEOUT) {
+                due |= follower.savedNanos >= costNanos;
+                if (follower.waitRatio < bestRatio) {
+                    bestNode = node;
+                    bestRatio = follower.waitRatio;
+                }
+            }
+        }
+        if (!due) {
+            return OptionalInt.empty();
+        }
+        LOGGER.warn(
+                "this leader is short of processor time: it waited for a processor for {} of the last {} ms, so it hands over to node {}",
+                (long) Timing.toMillis(sample.waitNanos()),
+                (long) Timing.toMillis(sample.elapsedNanos()),
+                bestNode);
+        recordLeaderChange(nowNanos);
+        return OptionalInt.of(bestNode);
     }
 
-    private void warnOnce(int successorNode) {
-        if (!warned) {
-            warned = true;
-            LOGGER.warn(
-                    "this leader is short of processor time: {} of its last {} timers ran over {} ms late, so it offers its leadership to node {}",
-                    MIN_STALL_COUNT,
-                    Byte.SIZE,
-                    (long) Timing.toMillis(MIN_STALL),
-                    successorNode);
-        }
+    /** Returns the highest wait ratio that {@code follower} is expected to have as the leader. */
+    private static double computeMaxWaitRatio(Follower follower) {
+        return MIN_GAIN_FACTOR * Math.max(follower.waitRatio, MIN_WAIT_RATIO);
     }
 }

@@ -3,6 +3,7 @@ package io.edgebid.node.transport;
 import io.edgebid.core.model.Timing;
 import io.edgebid.core.model.WorkLimits;
 import io.edgebid.node.platform.EventLoop;
+import io.edgebid.node.platform.LoopTimes;
 import java.util.Comparator;
 import java.util.List;
 import java.util.PriorityQueue;
@@ -47,6 +48,8 @@ public final class MigratingEventLoop implements EventLoop {
     /** Added to the current thread's times, it gives those of the loop. */
     private long processorOffsetNanos;
 
+    private long runQueueOffsetNanos;
+
     /** The two threads must have the same clock. The caller closes them. */
     public MigratingEventLoop(NettyEventLoop networkThread, NettyEventLoop ownThread) {
         this.networkThread = networkThread;
@@ -64,6 +67,12 @@ public final class MigratingEventLoop implements EventLoop {
     @Override
     public long getProcessorNanos() {
         return processorOffsetNanos + currentThread.getProcessorNanos();
+    }
+
+    @Override
+    public LoopTimes readTimes() {
+        LoopTimesReader reader = currentThread.getTimesReader();
+        return reader.createTimes(getProcessorNanos(), runQueueOffsetNanos + reader.readRunQueueNanos());
     }
 
     @Override
@@ -152,6 +161,7 @@ public final class MigratingEventLoop implements EventLoop {
         if (meteredThread == null) {
             meteredThread = thread;
             processorOffsetNanos -= thread.getProcessorNanos();
+            runQueueOffsetNanos -= thread.getTimesReader().readRunQueueNanos();
         }
         boolean shared = thread.equals(networkThread);
         long startNanos = nanoTime();
@@ -182,6 +192,7 @@ public final class MigratingEventLoop implements EventLoop {
     private void migrateTo(NettyEventLoop thread) {
         if (meteredThread != null) {
             processorOffsetNanos += meteredThread.getProcessorNanos();
+            runQueueOffsetNanos += meteredThread.getTimesReader().readRunQueueNanos();
             meteredThread = null;
         }
         currentThread = thread;

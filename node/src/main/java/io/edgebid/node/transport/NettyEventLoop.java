@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import io.edgebid.api.json.InvalidInputException;
 import io.edgebid.node.platform.EventLoop;
+import io.edgebid.node.platform.LoopTimes;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
@@ -72,6 +73,7 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
 
     private final List<Channel> listeners = new CopyOnWriteArrayList<>();
     private final boolean usesEpoll = Epoll.isAvailable();
+    private final LoopTimesReader timesReader = new LoopTimesReader();
     private final BootClock clock;
     private final Consumer<Throwable> fatalErrorHandler;
     private final io.netty.channel.EventLoop executor;
@@ -108,6 +110,16 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
     @Override
     public long getProcessorNanos() {
         return THREADS.getCurrentThreadCpuTime();
+    }
+
+    @Override
+    public LoopTimes readTimes() {
+        return timesReader.createTimes(getProcessorNanos(), timesReader.readRunQueueNanos());
+    }
+
+    /** Only for use on this loop's thread. */
+    LoopTimesReader getTimesReader() {
+        return timesReader;
     }
 
     @Override
@@ -199,6 +211,7 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
         logExecutor.shutdownNow();
         backgroundExecutor.close();
         logExecutor.close();
+        timesReader.close();
     }
 
     Bootstrap createBootstrap() {

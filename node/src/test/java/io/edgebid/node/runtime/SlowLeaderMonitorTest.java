@@ -3,101 +3,96 @@ package io.edgebid.node.runtime;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.edgebid.core.model.Timing;
+import io.edgebid.core.proto.ProcessorReport;
 import io.edgebid.core.proto.WorkerReport;
-import io.edgebid.node.platform.EventLoop;
-import java.util.ArrayList;
+import io.edgebid.node.runtime.ProcessorMeter.Sample;
 import java.util.List;
+import java.util.OptionalInt;
+import java.util.function.IntFunction;
 import org.junit.jupiter.api.Test;
 
-class SlowLeaderMonitorTest implements EventLoop {
-    private static final WorkerReport FIT_REPORT =
-            WorkerReport.newBuilder().setProcessorAvailable(true).build();
+class SlowLeaderMonitorTest {
+    private static final int SAMPLE_MILLIS = 100;
 
-    private final List<Integer> successors = new ArrayList<>();
-    private final SlowLeaderMonitor monitor = new SlowLeaderMonitor(this, () -> true, successors::add);
-    private Runnable timer;
-    private long dueNanos;
-    private long nowNanos;
-    private long processorNanos;
+    private final SlowLeaderMonitor monitor = new SlowLeaderMonitor();
+    private int elapsedMillis;
 
     @Test
-    void offersLeadershipIfItWaitsForAProcessor() {
-        runSamples(FIT_REPORT, 60, 20);
-
-        assertThat(successors).containsOnly(1);
-        assertThat(monitor.isProcessorAvailable()).isFalse();
+    void selectsTheVoterThatWaitsLeast() {
+        assertThat(runSamples(20, 70, node -> createReport(3 - node).build())).hasValue(2);
     }
 
     @Test
-    void ignoresLatenessThatItsOwnWorkExplains() {
-        runSamples(FIT_REPORT, 60, 190);
-
-        assertThat(successors).isEmpty();
-        assertThat(monitor.isProcessorAvailable()).isTrue();
+    void ignoresTheWaitsOfABusyLeaderThatAreShortBesideItsWork() {
+        assertThat(runSamples(70, 30, _ -> createReport(0).build())).isEmpty();
     }
 
     @Test
-    void skipsANodeThatIsLeavingOrHasASlowDisk() {
-        runSamples(FIT_REPORT.toBuilder().setEvacuating(true).build(), 60, 0);
-        runSamples(FIT_REPORT.toBuilder().setDiskSlow(true).build(), 60, 0);
-
-        assertThat(successors).isEmpty();
+    void staysIfTheFollowersWaitAboutAsLong() {
+        assertThat(runSamples(20, 70, _ -> createReport(2).build())).isEmpty();
     }
 
     @Test
-    void skipsANodeWhoseReportPrecedesTheStalls() {
-        runSamples(FIT_REPORT, 0, 0);
-
-        monitor.recordReport(1, FIT_REPORT);
-        for (int count = 0; count < 8; count++) {
-            nowNanos = dueNanos + Timing.fromMillis(20);
-            timer.run();
-        }
-
-        assertThat(successors).isEmpty();
+    void staysIfEachFollowerIsFasterOnlyNowAndThen() {
+        assertThat(runSamples(
+                        20,
+                        70,
+                        node -> createReport(elapsedMillis / 500 % 2 == node % 2 ? 1 : 6)
+                                .build()))
+                .isEmpty();
     }
 
     @Test
-    void delaysItsOfferIfTheStallsBeganWithItsLeadership() {
-        monitor.recordLeadership();
-
-        runSamples(FIT_REPORT, 60, 20);
-        assertThat(successors).isEmpty();
-
-        for (int count = 0; count < 8; count++) {
-            runSamples(FIT_REPORT, 60, 20);
-        }
-        assertThat(successors).containsOnly(1);
+    void skipsANodeThatIsLeavingOrHasASlowDiskOrAnOlderRelease() {
+        assertThat(runSamples(20, 70, _ -> createReport(0).setEvacuating(true).build()))
+                .isEmpty();
+        assertThat(runSamples(20, 70, _ -> createReport(0).setDiskSlow(true).build()))
+                .isEmpty();
+        assertThat(runSamples(20, 70, _ -> WorkerReport.getDefaultInstance())).isEmpty();
     }
 
-    private void runSamples(WorkerReport report, int latenessMs, int workMs) {
-        monitor.startSampling();
-        for (int count = 0; count < 20; count++) {
-            monitor.recordReport(1, report);
-            nowNanos = dueNanos + Timing.fromMillis(latenessMs);
-            processorNanos += Timing.fromMillis(workMs);
-            timer.run();
+    @Test
+    void skipsANodeWhoseReportPrecedesTheWaits() {
+        monitor.recordReport(1, createReport(0).build(), /* ownWaitRatio= */ 0, 0);
+
+        for (int index = 0; index < 6; index++) {
+            assertThat(monitor.selectSuccessor(
+                            createSample(1, 99), List.of(1), Timing.fromMillis(index * SAMPLE_MILLIS)))
+                    .isEmpty();
         }
     }
 
-    @Override
-    public long nanoTime() {
-        return nowNanos;
+    @Test
+    void waitsLongerAfterAChangeOfLeader() {
+        assertThat(runSamples(20, 70, _ -> createReport(0).build())).isPresent();
+        int firstMillis = elapsedMillis;
+
+        assertThat(runSamples(20, 70, _ -> createReport(0).build())).isPresent();
+        assertThat(elapsedMillis - firstMillis).isGreaterThan(3 * firstMillis);
     }
 
-    @Override
-    public long getProcessorNanos() {
-        return processorNanos;
+    private static WorkerReport.Builder createReport(float waitRatio) {
+        return WorkerReport.newBuilder()
+                .setProcessor(ProcessorReport.newBuilder().setWaitRatio(waitRatio));
     }
 
-    @Override
-    public void execute(Runnable task) {
-        schedule(0, task);
+    private static Sample createSample(int workMillis, int waitMillis) {
+        return new Sample(
+                Timing.fromMillis(SAMPLE_MILLIS), Timing.fromMillis(workMillis), Timing.fromMillis(waitMillis));
     }
 
-    @Override
-    public void schedule(long delayNanos, Runnable task) {
-        dueNanos = nowNanos + delayNanos;
-        timer = task;
+    /** Runs for a minute, or until there is a successor. Nodes 1 and 2 vote, and node 3 does not. */
+    private OptionalInt runSamples(int workMillis, int waitMillis, IntFunction<WorkerReport> reportByNode) {
+        Sample sample = createSample(workMillis, waitMillis);
+        OptionalInt successor = OptionalInt.empty();
+        for (int endMillis = elapsedMillis + 60_000; elapsedMillis < endMillis && successor.isEmpty(); ) {
+            elapsedMillis += SAMPLE_MILLIS;
+            long nowNanos = Timing.fromMillis(elapsedMillis);
+            for (int node = 1; node <= 3; node++) {
+                monitor.recordReport(node, reportByNode.apply(node), sample.getWaitRatio(), nowNanos);
+            }
+            successor = monitor.selectSuccessor(sample, List.of(0, 1, 2), nowNanos);
+        }
+        return successor;
     }
 }
