@@ -403,11 +403,7 @@ public final class TaskReconciler {
                         || facts.getSavedState().stored()
                         || facts.isFirstStatePending()
                         || mustPrepare(won, winner))) {
-            cutoverNanos = deadlineNanos;
-            minCutoverNanos = Cutovers.isSlow(maxReadyNanos)
-                    ? nowNanos + Cutovers.computeMaxPreparation(maxReadyNanos)
-                    : Timing.NEVER;
-            startHandover(winner, Stage.PREPARING);
+            startPreparation(winner, deadlineNanos, maxReadyNanos);
         } else {
             // Another site reports a task's first readiness only with its next lease renewal.
             boolean unlessReady = award.readiness().preparationRequired()
@@ -480,6 +476,14 @@ public final class TaskReconciler {
     }
 
     /** Ends the search with a winner that commits the capacity before the source has stopped. */
+    private void startPreparation(Allocation winner, long deadlineNanos, long maxReadyNanos) {
+        cutoverNanos = deadlineNanos;
+        minCutoverNanos = Cutovers.isSlow(maxReadyNanos)
+                ? nowNanos + Cutovers.computeMaxPreparation(maxReadyNanos)
+                : Timing.NEVER;
+        startHandover(winner, Stage.PREPARING);
+    }
+
     private void startHandover(Allocation winner, Stage stage) {
         endSearch(winner, /* preparing= */ true);
         handover = new Handover(winner, stage);
@@ -523,8 +527,7 @@ public final class TaskReconciler {
                     stopping.readiness().getReadyNanos(),
                     stopping.readiness().getMaxReadyNanos());
             if (deadlineNanos != Timing.NEVER) {
-                cutoverNanos = deadlineNanos;
-                startHandover(winner, Stage.PREPARING);
+                startPreparation(winner, deadlineNanos, stopping.readiness().getMaxReadyNanos());
                 return;
             }
         }
@@ -547,8 +550,7 @@ public final class TaskReconciler {
         }
         if (stopping.unlessReady() && facts.isSilent(source.getSite())) {
             // The task may have become ready. If it has stopped instead, that status ends the preparation.
-            cutoverNanos = won.cutoverNanos();
-            startHandover(winner, Stage.PREPARING);
+            startPreparation(winner, won.cutoverNanos(), stopping.readiness().getMaxReadyNanos());
         } else {
             startHandover(winner, Stage.CUTOVER);
         }

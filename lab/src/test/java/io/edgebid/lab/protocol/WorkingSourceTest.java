@@ -205,6 +205,22 @@ class WorkingSourceTest extends AbstractUpdateTest {
     }
 
     @Test
+    void offloadThatTakesOverTheRecallOfATaskThatHadJustBecomeReadyHasItsOwnDeadline() {
+        startLoadingGuest();
+        city.runUntil(() -> city.listExecutions(TASK).getFirst().wasReady(), 2 * CAMERA_LOAD_MILLIS);
+        city.advanceMillis(20);
+        assertThat(getTask().getReady()).isFalse();
+        assertPreparing(city.recallTask(ORIGIN, TASK), ORIGIN);
+
+        Answer offload = city.offloadTask(ORIGIN, TASK);
+
+        assertPreparing(offload, ORIGIN);
+        assertThat(offload.getCutoverNanos())
+                .as("twice the bid's time, not the recall's 600 s")
+                .isBetween(Timing.fromMillis(19_000), Timing.fromMillis(20_000));
+    }
+
+    @Test
     void newLeaderPreparesATaskThatHasJustBecomeReady() {
         startLoadingGuest();
         city.runUntil(() -> city.listExecutions(TASK).getFirst().wasReady(), 2 * CAMERA_LOAD_MILLIS);
