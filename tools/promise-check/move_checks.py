@@ -13,6 +13,15 @@ MAX_PREPARATION_US = 9 * SECOND_US
 LAUNCH_CONCURRENCY = 2
 
 
+def has_adopted_winner(checker, decision):
+    """Returns whether the named machine had committed the capacity for an earlier move, and the task had yet to start on it."""
+    answer, task_id = decision["answer"], decision["task"]
+    last_lines = {line["id"]: line for line in checker.record.ledgers[answer["site"]]
+                  if (line["task"], line["machine"]) == (task_id, answer["machine"]) and line["time_us"] < decision["sent_us"]}
+    return any(line["event"] == "commit" and not any(run.site == answer["site"] and line["time_us"] <= run.start_us < decision["sent_us"]
+                                                     for run in checker.executions[task_id]) for line in last_lines.values())
+
+
 def check_delayed_answer(checker, decision):
     """Checks an answer with `started: false`."""
     answer, task_id, record = decision["answer"], decision["task"], checker.record
@@ -21,7 +30,8 @@ def check_delayed_answer(checker, decision):
     is_preparing = answer.get("delay") == "preparing"
     reservations = [line for line in record.ledgers[answer["site"]] if line["task"] == task_id and line["machine"] is not None
                     and decision["sent_us"] <= line["time_us"] <= decision["answered_us"]]
-    checker.require(any(line["event"] == "commit" or line["event"] == "hold" and not is_preparing for line in reservations),
+    checker.require(any(line["event"] == "commit" or line["event"] == "hold" and not is_preparing for line in reservations)
+                    or has_adopted_winner(checker, decision),
                     "P3.placed_without_reservation", decision, reservations)
     sites = {decision["site"], answer["site"], *([find_source(checker, decision)] if is_preparing else [])}
     keeps_running = is_preparing and (checker.can_prepare(task_id) or count_waiting_launches(checker, decision) >= LAUNCH_CONCURRENCY) and any(
