@@ -96,7 +96,7 @@ public final class SiteController implements OriginController {
                 unixMillisClock);
         this.components = new Components(context, policy, inherited.getPeersList(), quorum, unixMillisClock);
         components.workers.inheritNodesWithoutStateStore(inherited.getNodesWithoutStateStoreList());
-        this.failover = new FailoverTables(context, this, components.router, quorum, components.eventWriter);
+        this.failover = new FailoverTables(context, this, quorum, components.eventWriter);
         this.dispatcher = new MessageDispatcher(context, components, failover);
         this.views = new SiteViews(context, components, quorum, failover);
         components.eventQueries.setOmissionCheck(failover.getRequestRouter()::isOmittingTasks);
@@ -138,6 +138,11 @@ public final class SiteController implements OriginController {
     @Override
     public PeerTable getPeers() {
         return components.peers;
+    }
+
+    @Override
+    public EnvelopeRouter getRouter() {
+        return components.router;
     }
 
     @Override
@@ -294,9 +299,10 @@ public final class SiteController implements OriginController {
                 dispatcher.endTransaction();
             });
         }
+        failover.endBatch();
+        dispatcher.endTransaction();
         components.bidder.reviseBids();
         advancePlacements();
-        failover.endBatch();
         dispatcher.endTransaction();
         components.eventQueries.reviewWaitingQueries();
     }
@@ -375,7 +381,6 @@ public final class SiteController implements OriginController {
     }
 
     /** Sends what waits for no commit, stamping each envelope with {@code clock} as it leaves. */
-    @Override
     public void sendEnvelopes(EnvelopeRouter.Sink sink, LongSupplier clock) {
         failover.sendEnvelopes(sink, clock);
     }

@@ -48,6 +48,7 @@ final class ActingOrigin {
     private final ChangeTracker changes;
     private final Takeover takeover;
     private final NavigableMap<Long, List<Runnable>> waitingBySequenceNumber = new TreeMap<>();
+    private final ProvenGrants provenGrants = new ProvenGrants();
     private long roundTripsNanos = Timing.NEVER;
 
     ActingOrigin(
@@ -209,8 +210,8 @@ final class ActingOrigin {
         return controller.getNextDueNanos();
     }
 
-    void sendEnvelopes(EnvelopeRouter.Sink sink, LongSupplier clock) {
-        controller.sendEnvelopes(sink, clock);
+    EnvelopeRouter getRouter() {
+        return controller.getRouter();
     }
 
     private boolean isAtHome() {
@@ -272,10 +273,19 @@ final class ActingOrigin {
         if (message.hasConfirm() && !site.isLocal(host)) {
             changes.recordConfirm(message.getConfirm());
         }
-        Runnable send = () -> table.getSendableMessages().add(host, message);
         // A deposed leader's stop does no harm, so it need not wait because a grant shares its output.
+        SiteMessage harmless =
+                !leadershipRequired || message.hasSuspend() ? message : provenGrants.backdateConfirm(host, message);
+        if (harmless != null) {
+            runWhenStored(sequenceNumber, () -> table.getSendableMessages().add(host, harmless));
+            return;
+        }
         runWhenStored(
-                sequenceNumber, leadershipRequired && !message.hasSuspend() ? () -> site.runAfterCommit(send) : send);
+                sequenceNumber,
+                () -> site.runAfterCommit(() -> {
+                    provenGrants.recordGrant(host, message);
+                    table.getSendableMessages().add(host, message);
+                }));
     }
 
     /** Runs {@code action} at the end of a batch. */

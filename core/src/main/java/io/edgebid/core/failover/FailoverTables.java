@@ -29,6 +29,11 @@ import org.jspecify.annotations.Nullable;
 
 /** The failover tables that a site's leader owns or witnesses, and the routes between tables and hosts. */
 public final class FailoverTables {
+    /** For a flush whose only addressee is in this process. */
+    private static final EnvelopeRouter.Sink NO_NETWORK = (site, _, _, _) -> {
+        throw new IllegalStateException("a local flush has an envelope for site " + site);
+    };
+
     private final LeaderContext context;
     private final OriginController site;
     private final EnvelopeRouter router;
@@ -42,10 +47,10 @@ public final class FailoverTables {
     private final List<Output.NodeFrame> answers = new ArrayList<>();
 
     public FailoverTables(
-            LeaderContext context, OriginController site, EnvelopeRouter router, Quorum quorum, EventWriter events) {
+            LeaderContext context, OriginController site, Quorum quorum, EventWriter events) {
         this.context = context;
         this.site = site;
-        this.router = router;
+        this.router = site.getRouter();
         this.quorum = quorum;
         for (FailoverTable table : context.getDirectory().getTables()) {
             BooleanSupplier isCampaignDue = null;
@@ -118,7 +123,7 @@ public final class FailoverTables {
     /** Takes an envelope that {@code host} has addressed to a table. */
     public void handleHostEnvelope(String host, SiteEnvelope envelope, long arrivalNanos) {
         ActingOrigin acting = findActingOrigin(envelope.getTable().getOrigin());
-        if (acting != null) {
+        if (acting != null && envelope.getTable().getBallot() <= acting.getLease().getBallot()) {
             acting.handleEnvelope(host, envelope, arrivalNanos);
         }
     }
@@ -128,19 +133,39 @@ public final class FailoverTables {
         answers.clear();
     }
 
+    /** Call it at the start of a batch, so that a table reacts in the same batch to what this site has just committed. */
     public void deliverLocalInputs() {
+        for (TableRole role : rolesByOrigin.values()) {
+            if (role.findActingOrigin() != null && isFencedLocally(role.getOrigin())) {
+                router.flushLocally(
+                        TableIds.getTableId(role.getOrigin()), quorum::getVoters, createSiteSink(NO_NETWORK));
+            }
+        }
+        runLocalInputs();
+    }
+
+    private boolean isFencedLocally(String origin) {
+        BallotFence fence = context.getLedger().getFailoverRows().findFence(origin);
+        return fence != null && context.isLocal(fence.getSite());
+    }
+
+    private void runLocalInputs() {
         while (!localInputs.isEmpty()) {
             localInputs.remove().run();
         }
     }
 
+    /** This site's host then has what the tables have sent to it, so its reaction is in the batch's output. */
     public void endBatch() {
         for (TableRole role : rolesByOrigin.values()) {
             ActingOrigin acting = role.findActingOrigin();
             if (acting != null) {
                 acting.endBatch();
+                acting.getRouter()
+                        .flushLocally(context.getSiteId(), quorum::getVoters, createTableSink(role.getOrigin(), NO_NETWORK));
             }
         }
+        runLocalInputs();
     }
 
     public long getNextDueNanos() {
@@ -157,13 +182,23 @@ public final class FailoverTables {
         rolesByOrigin.forEach((origin, role) -> {
             ActingOrigin acting = role.findActingOrigin();
             if (acting != null) {
-                acting.sendEnvelopes(
-                        (host, nodes, envelope, background) ->
-                                sendEnvelope(sink, host, nodes, addRoute(envelope, origin, true), background),
-                        clock);
+                acting.getRouter().flush(quorum::getVoters, clock, createTableSink(origin, sink));
             }
         });
-        router.flush(quorum::getVoters, clock, (addressee, nodes, envelope, background) -> {
+        router.flush(quorum::getVoters, clock, createSiteSink(sink));
+    }
+
+    private EnvelopeRouter.Sink createTableSink(String origin, EnvelopeRouter.Sink sink) {
+        return (host, nodes, envelope, background) -> sendEnvelope(
+                sink,
+                host,
+                nodes,
+                envelope.toBuilder().setTable(TableRoute.newBuilder().setOrigin(origin).setFromTable(true)).build(),
+                background);
+    }
+
+    private EnvelopeRouter.Sink createSiteSink(EnvelopeRouter.Sink sink) {
+        return (addressee, nodes, envelope, background) -> {
             if (!TableIds.isTable(addressee)) {
                 sink.send(addressee, nodes, envelope, background);
                 return;
@@ -175,10 +210,10 @@ public final class FailoverTables {
                         sink,
                         fence.getSite(),
                         router.chooseNodes(site.getPeers().getPeer(fence.getSite())),
-                        addRoute(envelope, origin, false),
+                        envelope.toBuilder().setTable(TableRoute.newBuilder().setOrigin(origin).setBallot(fence.getBallot())).build(),
                         background);
             }
-        });
+        };
     }
 
     private void sendEnvelope(
@@ -201,12 +236,6 @@ public final class FailoverTables {
                     () -> context.sendImmediately(
                             addressee, SiteMessage.newBuilder().setProbe(Probe.getDefaultInstance())));
         }
-    }
-
-    private static SiteEnvelope addRoute(SiteEnvelope envelope, String origin, boolean fromTable) {
-        return envelope.toBuilder()
-                .setTable(TableRoute.newBuilder().setOrigin(origin).setFromTable(fromTable))
-                .build();
     }
 
     private @Nullable ActingOrigin findActingOrigin(String origin) {

@@ -26,6 +26,8 @@ public interface OriginController {
 
     PeerTable getPeers();
 
+    EnvelopeRouter getRouter();
+
     void handleRequest(int node, ForwardedRequest forwarded, long nowNanos);
 
     /** Executes a request that concerns many tasks: a listing, a diff or a promotion. */
@@ -41,6 +43,4 @@ public interface OriginController {
 
     @Nullable
     Output takeOutput();
-
-    void sendEnvelopes(EnvelopeRouter.Sink sink, LongSupplier clock);
 }

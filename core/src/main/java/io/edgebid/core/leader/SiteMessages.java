@@ -1,5 +1,7 @@
 package io.edgebid.core.leader;
 
+import static java.util.Objects.requireNonNullElse;
+
 import io.edgebid.core.proto.SiteMessage;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -18,6 +20,10 @@ public final class SiteMessages {
     public void drain(BiConsumer<String, List<SiteMessage>> consumer) {
         bySite.forEach(consumer);
         bySite.clear();
+    }
+
+    public List<SiteMessage> takeMessages(String site) {
+        return requireNonNullElse(bySite.remove(site), List.of());
     }
 
     public boolean isEmpty() {

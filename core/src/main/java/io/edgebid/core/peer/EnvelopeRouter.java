@@ -129,6 +129,34 @@ public final class EnvelopeRouter {
         if (messages.isEmpty() && states.isEmpty() && unacknowledgedSites.isEmpty()) {
             return;
         }
+        SiteEnvelope.Builder header = createHeader(voters);
+        messages.drain((site, siteMessages) -> {
+            stampHeader(header, clock);
+            sendWithinWindow(site, header, siteMessages, sink);
+        });
+        stampHeader(header, clock);
+        states.takeMessages(context.getNowNanos(), messages::add);
+        messages.drain((site, siteMessages) -> sendAll(site, header, siteMessages, sink));
+        for (String site : List.copyOf(unacknowledgedSites)) {
+            send(peers.getPeer(site), header.clone(), List.of(), sink);
+        }
+    }
+
+    /** The same for one addressee in this process, which can then react within the current batch. */
+    public void flushLocally(String site, Supplier<List<Integer>> voters, Sink sink) {
+        List<SiteMessage> messages = context.getSendableMessages().takeMessages(site);
+        if (messages.isEmpty() && !unacknowledgedSites.contains(site)) {
+            return;
+        }
+        SiteEnvelope.Builder header = createHeader(voters);
+        stampHeader(header, context::getNowNanos);
+        sendWithinWindow(site, header, messages, sink);
+        if (unacknowledgedSites.contains(site)) {
+            send(peers.getPeer(site), header, List.of(), sink);
+        }
+    }
+
+    private SiteEnvelope.Builder createHeader(Supplier<List<Integer>> voters) {
         SiteEnvelope.Builder header = SiteEnvelope.newBuilder()
                 .setLeader(context.getNode().index())
                 .addAllVoters(voters.get())
@@ -141,22 +169,13 @@ public final class EnvelopeRouter {
         if (context.getCommittedPosition().getGroupNonce() != 0) {
             header.setPosition(context.getCommittedPosition());
         }
-        messages.drain((site, siteMessages) -> {
-            stampHeader(header, clock);
-            // An older site acknowledges only with its next message.
-            boolean windowed = peers.getPeer(site).hasFormat(Formats.RELEASE_0_6);
-            sendAll(
-                    site,
-                    header,
-                    windowed ? states.filterMessages(site, siteMessages, context.getNowNanos()) : siteMessages,
-                    sink);
-        });
-        stampHeader(header, clock);
-        states.takeMessages(context.getNowNanos(), messages::add);
-        messages.drain((site, siteMessages) -> sendAll(site, header, siteMessages, sink));
-        for (String site : List.copyOf(unacknowledgedSites)) {
-            send(peers.getPeer(site), header.clone(), List.of(), sink);
-        }
+        return header;
+    }
+
+    private void sendWithinWindow(String site, SiteEnvelope.Builder header, List<SiteMessage> messages, Sink sink) {
+        // An older site acknowledges only with its next message.
+        boolean windowed = peers.getPeer(site).hasFormat(Formats.RELEASE_0_6);
+        sendAll(site, header, windowed ? states.filterMessages(site, messages, context.getNowNanos()) : messages, sink);
     }
 
     private void stampHeader(SiteEnvelope.Builder header, LongSupplier clock) {

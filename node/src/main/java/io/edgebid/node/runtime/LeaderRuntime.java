@@ -169,6 +169,8 @@ final class LeaderRuntime {
         context.setCommitLatencyNanos(
                 loop.nanoTime() - lastCommitNanos < Timing.MAX_BURST_DURATION ? commitLatencyNanos : 0);
         context.setInputDelayNanos(Math.max(inputs.getDelayNanos(Lane.WORKER), inputs.getDelayNanos(Lane.SITE)));
+        // A failover table in this process then gets their messages in this batch.
+        releaseCommittedOutputs();
         controller.endBatch(loop.nanoTime());
         long commitNanos = computeCommitNanos();
         boolean deferred = loop.nanoTime() < commitNanos;
@@ -182,9 +184,7 @@ final class LeaderRuntime {
             inFlightCount++;
             waitingLogCalls.remove().run();
         }
-        while (!pendingOutputs.isEmpty() && pendingOutputs.element().incompleteCount == 0) {
-            release(pendingOutputs.remove().output);
-        }
+        releaseCommittedOutputs();
         if (controller.hasDetectedRollback() && replica.getLedger().mayLackEntries()) {
             LOGGER.warn(
                     "another site has heard of entries that site {} lacks, so its disks were rolled back or emptied: it"
@@ -238,9 +238,12 @@ final class LeaderRuntime {
         lastCommitNanos = loop.nanoTime();
     }
 
-    private void release(Output output) {
-        output.getNodeFrames().forEach(this::sendFrame);
-        controller.releaseSiteMessages(output);
+    private void releaseCommittedOutputs() {
+        while (!pendingOutputs.isEmpty() && pendingOutputs.element().incompleteCount == 0) {
+            Output output = pendingOutputs.remove().output;
+            output.getNodeFrames().forEach(this::sendFrame);
+            controller.releaseSiteMessages(output);
+        }
     }
 
     private void sendFrame(Output.NodeFrame frame) {

@@ -3,6 +3,7 @@ package io.edgebid.lab.simulation.random;
 import static io.edgebid.lab.simulation.random.Draws.drawElement;
 import static io.edgebid.lab.simulation.random.Draws.drawLogUniform;
 
+import io.edgebid.core.model.NodeId;
 import io.edgebid.core.model.Site;
 import io.edgebid.core.model.Timing;
 import io.edgebid.lab.emulation.LinkFaults;
@@ -34,6 +35,7 @@ final class FailoverFaults {
     private final Set<String> faultySites = new HashSet<>();
     private final Set<String> restartedSites = new HashSet<>();
     private final List<UnaryOperator<LinkFaults>> cuts = new ArrayList<>();
+    private final Set<NodeId> deposedNodes = new HashSet<>();
     private int openCount;
     private boolean rolledBack;
 
@@ -138,7 +140,9 @@ final class FailoverFaults {
             scheduleRepair(site, () -> nodes.forEach(SimulatedNode::resume));
         } else {
             SimulatedNode node = city.findLeader(site).orElse(nodes.getFirst());
-            if (kind == 7) {
+            if (kind == 7 && random.nextBoolean()) {
+                deposeLeader(node);
+            } else if (kind == 7) {
                 node.pause();
                 scheduleRepair(site, node::resume);
             } else {
@@ -146,6 +150,19 @@ final class FailoverFaults {
                 scheduleRepair(site, () -> node.restart(DiskState.INTACT));
             }
         }
+    }
+
+    /** Cuts off only the leader's replication, so that it goes on hearing clients and other sites beside its successor. */
+    private void deposeLeader(SimulatedNode leader) {
+        deposedNodes.add(leader.getId());
+        city.reportEvent(() -> "replication cut of " + leader.getId());
+        city.getNetwork()
+                .setFilter(sent -> !sent.frame().hasReplication()
+                        || !(deposedNodes.contains(sent.sender()) || deposedNodes.contains(sent.receiver())));
+        // It does not count a pause as its voters' silence, and so leads for one more timeout after it.
+        leader.pause();
+        city.getEvents().schedule(Timing.fromMillis(drawLogUniform(random, 1, 3000)), leader::resume);
+        scheduleRepair(leader.getId().site(), () -> deposedNodes.remove(leader.getId()));
     }
 
     private void applyCuts() {
