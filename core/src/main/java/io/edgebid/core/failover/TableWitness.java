@@ -58,10 +58,16 @@ final class TableWitness {
         }
     }
 
-    /** Returns whether this site has the table, and has granted no lease for long enough to campaign itself. */
+    /**
+     * Returns whether this site has the table, and has granted no lease for long enough to campaign itself. A leader whose predecessor
+     * was acting does not wait, since the hosts' leases may not outlast two elections.
+     */
     boolean isCampaignDue() {
+        LeaderId holder = getTable().getPromise().getHolder();
+        boolean inherited = context.isLocal(holder.getSite()) && holder.getTerm() < context.getLedger().getTerm();
         return getTable().getVersion().getBallot() != 0
-                && context.getAge(campaignNanos) >= RANK_DELAY * (1 + witnesses.indexOf(context.getSiteId()));
+                && (inherited
+                        || context.getAge(campaignNanos) >= RANK_DELAY * (1 + witnesses.indexOf(context.getSiteId())));
     }
 
     /** Returns a reply to send once the current output has committed, or null. */

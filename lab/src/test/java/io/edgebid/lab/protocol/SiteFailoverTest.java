@@ -86,6 +86,22 @@ class SiteFailoverTest extends AbstractFailoverTest {
     }
 
     @Test
+    void keepsRemoteTasksRunningWhenTheSuccessorsLeaderFailsAsItBeginsToAct() {
+        city.callSite("home", ClientRequest.newBuilder().setSubmit(SubmitTask.newBuilder().setSpec(createFailoverTask("remote")).setHost("d")));
+        city.advanceMillis(5000);
+        FrameCapture listingRequests = city.interceptFrames(isFrom("a").and(hasMessage(SiteMessage::hasListingRequest)));
+
+        cutPower("home");
+        listingRequests.awaitFrame();
+        city.getLeader("a").cutPower();
+        listingRequests.stopCapture();
+        city.advanceMillis(10_000);
+
+        assertThat(city.listExecutions("remote")).hasSize(1);
+        assertThat(city.listRunningSites("remote")).containsExactly("d");
+    }
+
+    @Test
     void keepsATaskReadyWhenTheOriginsLeaderChanges() {
         int machine = (city.getLeader("home").getId().index() + 1) % 3;
         Answer submitted = city.submitPinnedTask("home", createFailoverTask("camera"), machine);
