@@ -75,7 +75,7 @@ final class MessageDispatcher {
             case TABLE_REPLY -> failover.handleTableReply(site, message.getTableReply());
             case LISTING_REQUEST -> {
                 components.host.handleLeaderChange(site);
-                new TableHost(context).sendListing(site, components.supervisor::describeReservation);
+                new TableHost(context).sendListing(site, components.supervisor::describeRequest);
             }
             case LISTING, BODY_NOT_SET -> {}
         }

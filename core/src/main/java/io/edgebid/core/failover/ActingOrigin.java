@@ -31,7 +31,6 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
-import java.util.function.LongSupplier;
 
 /**
  * Drives a failover table's controller under one ballot, as a node's runtime drives a site's. A quorum of witnesses takes the place

@@ -46,8 +46,7 @@ public final class FailoverTables {
     /** Those that wait for no commit. */
     private final List<Output.NodeFrame> answers = new ArrayList<>();
 
-    public FailoverTables(
-            LeaderContext context, OriginController site, Quorum quorum, EventWriter events) {
+    public FailoverTables(LeaderContext context, OriginController site, Quorum quorum, EventWriter events) {
         this.context = context;
         this.site = site;
         this.router = site.getRouter();
@@ -123,7 +122,8 @@ public final class FailoverTables {
     /** Takes an envelope that {@code host} has addressed to a table. */
     public void handleHostEnvelope(String host, SiteEnvelope envelope, long arrivalNanos) {
         ActingOrigin acting = findActingOrigin(envelope.getTable().getOrigin());
-        if (acting != null && envelope.getTable().getBallot() <= acting.getLease().getBallot()) {
+        if (acting != null
+                && envelope.getTable().getBallot() <= acting.getLease().getBallot()) {
             acting.handleEnvelope(host, envelope, arrivalNanos);
         }
     }
@@ -162,7 +162,8 @@ public final class FailoverTables {
             if (acting != null) {
                 acting.endBatch();
                 acting.getRouter()
-                        .flushLocally(context.getSiteId(), quorum::getVoters, createTableSink(role.getOrigin(), NO_NETWORK));
+                        .flushLocally(
+                                context.getSiteId(), quorum::getVoters, createTableSink(role.getOrigin(), NO_NETWORK));
             }
         }
         runLocalInputs();
@@ -193,7 +194,9 @@ public final class FailoverTables {
                 sink,
                 host,
                 nodes,
-                envelope.toBuilder().setTable(TableRoute.newBuilder().setOrigin(origin).setFromTable(true)).build(),
+                envelope.toBuilder()
+                        .setTable(TableRoute.newBuilder().setOrigin(origin).setFromTable(true))
+                        .build(),
                 background);
     }
 
@@ -210,7 +213,11 @@ public final class FailoverTables {
                         sink,
                         fence.getSite(),
                         router.chooseNodes(site.getPeers().getPeer(fence.getSite())),
-                        envelope.toBuilder().setTable(TableRoute.newBuilder().setOrigin(origin).setBallot(fence.getBallot())).build(),
+                        envelope.toBuilder()
+                                .setTable(TableRoute.newBuilder()
+                                        .setOrigin(origin)
+                                        .setBallot(fence.getBallot()))
+                                .build(),
                         background);
             }
         };

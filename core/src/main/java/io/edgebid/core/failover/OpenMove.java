@@ -4,8 +4,8 @@ import io.edgebid.core.leader.LeaderContext;
 import io.edgebid.core.model.RequestClasses;
 import io.edgebid.core.proto.Answer;
 import io.edgebid.core.proto.ClientReply;
+import io.edgebid.core.proto.ConfirmedRequest;
 import io.edgebid.core.proto.LedgerRecord;
-import io.edgebid.core.proto.ListedTask;
 import io.edgebid.core.proto.MoveCause;
 import io.edgebid.core.proto.OpenRequest;
 import io.edgebid.core.proto.Outcome;
@@ -69,7 +69,7 @@ record OpenMove(TaskRecord row, OpenRequest request, Placement winner) {
     }
 
     /** Stores the answer of a move whose winner has listed the task as started. */
-    void storeStart(LeaderContext table, ListedTask started) {
+    void storeStart(LeaderContext table, ConfirmedRequest started) {
         storeAnswer(
                 table,
                 deriveAnswer().toBuilder()

@@ -12,7 +12,6 @@ import io.edgebid.core.proto.ForwardedRequest;
 import io.edgebid.core.proto.PeerSummary;
 import io.edgebid.core.proto.SiteEnvelope;
 import java.util.List;
-import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** What this package uses of a controller: of a table's, which it drives, and of the site's own, which contains it. */

@@ -18,8 +18,7 @@ final class ProvenGrants {
 
     /** Call it once a quorum has confirmed the leadership behind {@code message}. */
     void recordGrant(String host, SiteMessage message) {
-        LeaseGrant grant =
-                message.hasConfirm() ? message.getConfirm().getLease() : message.getLeaseGrant();
+        LeaseGrant grant = message.hasConfirm() ? message.getConfirm().getLease() : message.getLeaseGrant();
         if (grant.hasStart()) {
             startsByHost.put(host, grant.getStart());
         }

@@ -6,11 +6,11 @@ import io.edgebid.core.ledger.ReservationTable;
 import io.edgebid.core.model.Formats;
 import io.edgebid.core.model.TableIds;
 import io.edgebid.core.proto.BallotFence;
+import io.edgebid.core.proto.ConfirmedRequest;
 import io.edgebid.core.proto.Generation;
 import io.edgebid.core.proto.HostListing;
 import io.edgebid.core.proto.LedgerRecord;
 import io.edgebid.core.proto.ListedTask;
-import io.edgebid.core.proto.PlacementStatus;
 import io.edgebid.core.proto.Reservation;
 import io.edgebid.core.proto.ReservationState;
 import io.edgebid.core.proto.SiteEnvelope;
@@ -40,7 +40,7 @@ public record TableHost(LeaderContext context) {
     }
 
     /** The listing leaves after the fence has committed, so no earlier acting origin can change what it shows. */
-    public void sendListing(String tableId, Function<Reservation, PlacementStatus> describer) {
+    public void sendListing(String tableId, Function<Reservation, ConfirmedRequest> describer) {
         // A ledger that was rolled back may lack an execution.
         if (!TableIds.isTable(tableId) || context.isReconciling() || context.isAwaitingPeers()) {
             return;
@@ -57,10 +57,7 @@ public record TableHost(LeaderContext context) {
                         .setActive(reservation.getState() == ReservationState.RESERVATION_STATE_CONFIRMED
                                 && reservation.getGroupNonce() == ledger.getGroupNonce());
                 if (reservation.hasRequest()) {
-                    PlacementStatus status = describer.apply(reservation);
-                    task.setRequest(reservation.getRequest())
-                            .setFencingToken(status.getFencingToken())
-                            .setEndpoint(status.getEndpoint());
+                    task.setRequest(describer.apply(reservation));
                 }
             }
         }

@@ -64,7 +64,8 @@ final class TableWitness {
      */
     boolean isCampaignDue() {
         LeaderId holder = getTable().getPromise().getHolder();
-        boolean inherited = context.isLocal(holder.getSite()) && holder.getTerm() < context.getLedger().getTerm();
+        boolean inherited = context.isLocal(holder.getSite())
+                && holder.getTerm() < context.getLedger().getTerm();
         return getTable().getVersion().getBallot() != 0
                 && (inherited
                         || context.getAge(campaignNanos) >= RANK_DELAY * (1 + witnesses.indexOf(context.getSiteId())));

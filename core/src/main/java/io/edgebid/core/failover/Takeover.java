@@ -184,9 +184,9 @@ final class Takeover {
             placement
                     .setCause(task.getRequest().getCause())
                     .setRttMs(task.getRequest().getRttMs());
-            if (task.getFencingToken() != 0) {
+            if (task.getRequest().getFencingToken() != 0) {
                 // The earlier acting origin may have given this answer, so it holds even if the task has ended since.
-                new OpenMove(inherited, request, placement.build()).storeStart(table, task);
+                new OpenMove(inherited, request, placement.build()).storeStart(table, task.getRequest());
             } else if (!TaskTable.hasEnded(adopted.build())) {
                 // The host's status then answers it.
                 requests.reopen(request);

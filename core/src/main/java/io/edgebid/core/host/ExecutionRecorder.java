@@ -3,6 +3,7 @@ package io.edgebid.core.host;
 import io.edgebid.core.leader.LeaderContext;
 import io.edgebid.core.model.Checkpoints;
 import io.edgebid.core.model.FencingToken;
+import io.edgebid.core.proto.ConfirmedRequest;
 import io.edgebid.core.proto.DrainProgress;
 import io.edgebid.core.proto.ExecutionPhase;
 import io.edgebid.core.proto.ExecutionStatus;
@@ -108,6 +109,17 @@ final class ExecutionRecorder {
         checkpoints.handleStatus(stored, status);
     }
 
+    /** Returns the reservation's request, with the token and the endpoint of its answer if an execution is known to have started. */
+    ConfirmedRequest describeRequest(Reservation reservation) {
+        ExecutionProgress progress = executions.findProgress(reservation);
+        return progress == null || reservation.getRequest().getFencingToken() != 0
+                ? reservation.getRequest()
+                : reservation.getRequest().toBuilder()
+                        .setFencingToken(FencingToken.of(reservation.getEpoch(), reservation.getStartCount()))
+                        .setEndpoint(progress.status().getEndpoint())
+                        .build();
+    }
+
     /** Clears an execution that is certain to have ended. {@code lastStatus} has its latest known progress. */
     Reservation.Builder endExecution(Reservation reservation, ExecutionStatus lastStatus) {
         Reservation.Builder ended = reservation.toBuilder()
@@ -129,6 +141,9 @@ final class ExecutionRecorder {
         }
         if (!completed) {
             recordDrainProgress(reservation);
+        }
+        if (reservation.hasRequest()) {
+            ended.setRequest(describeRequest(reservation));
         }
         copyCheckpointError(lastStatus, ended);
         boolean suspending = executions.isSuspending(reservation);

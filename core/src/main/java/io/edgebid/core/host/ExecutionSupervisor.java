@@ -22,11 +22,11 @@ import io.edgebid.core.peer.PeerTable;
 import io.edgebid.core.proto.Attempt;
 import io.edgebid.core.proto.BlobReference;
 import io.edgebid.core.proto.Checkpoint;
+import io.edgebid.core.proto.ConfirmedRequest;
 import io.edgebid.core.proto.ExecutionPhase;
 import io.edgebid.core.proto.ExecutionStatus;
 import io.edgebid.core.proto.LeaseGrant;
 import io.edgebid.core.proto.MoveCause;
-import io.edgebid.core.proto.PlacementStatus;
 import io.edgebid.core.proto.Reservation;
 import io.edgebid.core.proto.ReservationState;
 import io.edgebid.core.proto.StopReason;
@@ -451,9 +451,9 @@ public final class ExecutionSupervisor {
         reporter.reportStatus(reservation);
     }
 
-    /** Returns the status of a reservation that has been confirmed. */
-    public PlacementStatus describeReservation(Reservation reservation) {
-        return reporter.describe(reservation).build();
+    /** See {@link ExecutionRecorder#describeRequest}. */
+    public ConfirmedRequest describeRequest(Reservation reservation) {
+        return recorder.describeRequest(reservation);
     }
 
     private void instructWorker(Reservation reservation) {

@@ -203,7 +203,7 @@ final class StatusReporter {
         return rtt.isMeasured() ? rtt.getMedianNanos() : 0;
     }
 
-    PlacementStatus.Builder describe(Reservation reservation) {
+    private PlacementStatus.Builder describe(Reservation reservation) {
         ExecutionProgress progress = executions.findProgress(reservation);
         String notReadyReason = findNotReadyReason(reservation, progress != null);
         PlacementStatus.Builder status = PlacementStatuses.describe(

@@ -56,7 +56,8 @@ class FailoverConfirmTest extends AbstractFailoverTest {
         city.callSite("home", createSubmission("camera"));
         city.advanceMillis(2000);
         FrameCapture stops = city.interceptFrames(isFrom("d")
-                .and(hasMessage(message -> message.getStatus().getPhase() == PlacementPhase.PLACEMENT_PHASE_SUSPENDED)));
+                .and(hasMessage(
+                        message -> message.getStatus().getPhase() == PlacementPhase.PLACEMENT_PHASE_SUSPENDED)));
         var _ = city.startRequest("home", ClientRequest.newBuilder().setRecallTaskId("camera"));
         Transmission stop = stops.awaitFrame();
         city.interceptFrames(isFrom("d"));
@@ -75,7 +76,9 @@ class FailoverConfirmTest extends AbstractFailoverTest {
     private FrameCapture submitWithoutQuorum() {
         city.interceptFrames(isFrom("home").and(sent -> sent.frame().hasReplication()));
         FrameCapture confirms = city.recordFrames(hasMessage(SiteMessage::hasConfirm));
-        city.getLeader("home").sendRequest(createSubmission("camera").setIdempotencyKey("camera").build(), _ -> {});
+        city.getLeader("home")
+                .sendRequest(
+                        createSubmission("camera").setIdempotencyKey("camera").build(), _ -> {});
         city.advanceMillis(150);
         return confirms;
     }

@@ -18,6 +18,7 @@ import io.edgebid.lab.simulation.Transmission;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A request that is repeated or delayed across a takeover takes effect once, and in its order. */
 class FailoverRetryTest extends AbstractFailoverTest {
@@ -42,6 +43,36 @@ class FailoverRetryTest extends AbstractFailoverTest {
     }
 
     @Test
+    void repeatsTheTokenOfAnOffloadWhoseWinnerHasRestartedTheTask() {
+        Answer first = offloadToSiteD();
+        FrameCapture requests = city.interceptFrames(hasMessage(SiteMessage::hasListingRequest));
+
+        cutPower("home");
+        city.runUntil(() -> city.listRunningSites("camera").isEmpty(), 7000);
+        requests.stopCapture();
+        city.advanceMillis(4000);
+
+        assertThat(city.listExecutions("camera"))
+                .extracting(Execution::site)
+                .containsExactly("home", first.getSite(), first.getSite());
+        assertThat(askWitness("a", OFFLOAD.toBuilder()).getAnswer()).isEqualTo(first);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "Known issue: only the winner has the answer until two witnesses have stored it",
+            withExceptions = AssertionError.class)
+    void repeatsTheAnswerOfAnOffloadWhoseWinnerIsPausedDuringTheTakeover() {
+        Answer first = offloadToSiteD();
+
+        cutPower("home");
+        city.listNodes(first.getSite()).forEach(SimulatedNode::pause);
+        city.advanceMillis(12_000);
+
+        assertThat(askWitness("a", OFFLOAD.toBuilder()).getAnswer()).isEqualTo(first);
+    }
+
+    @Test
     void movesATaskOnceIfTheOriginFailsBeforeItsAnswer() {
         city.submitTask("home", createFailoverTask("camera"));
         dropWritesOfHome();
@@ -60,11 +91,7 @@ class FailoverRetryTest extends AbstractFailoverTest {
 
     @Test
     void givesNoAnswerWhileTheWinnerMayStillListTheOffload() {
-        WITNESSES.forEach(witness -> city.setRoundTrip("home", witness, 40));
-        city.advanceMillis(30_000);
-        city.submitTask("home", createFailoverTask("camera").setLatencyLimitMs(20));
-        dropWritesOfHome();
-        Answer first = city.callSite("home", OFFLOAD.toBuilder()).getAnswer();
+        Answer first = offloadToSiteD();
         FrameCapture listings = city.interceptFrames(isFrom("d").and(hasMessage(SiteMessage::hasListing)));
         cutPower("home");
         city.advanceMillis(4300);
@@ -80,11 +107,7 @@ class FailoverRetryTest extends AbstractFailoverTest {
 
     @Test
     void repeatsTheAnswerOfAnOffloadWhoseTaskIsCancelledBeforeItsWinnerHasListed() {
-        WITNESSES.forEach(witness -> city.setRoundTrip("home", witness, 40));
-        city.advanceMillis(30_000);
-        city.submitTask("home", createFailoverTask("camera").setLatencyLimitMs(20));
-        dropWritesOfHome();
-        Answer first = city.callSite("home", OFFLOAD.toBuilder()).getAnswer();
+        Answer first = offloadToSiteD();
         FrameCapture listings = city.interceptFrames(isFrom("d").and(hasMessage(SiteMessage::hasListing)));
         cutPower("home");
         city.advanceMillis(4300);
@@ -164,6 +187,15 @@ class FailoverRetryTest extends AbstractFailoverTest {
         city.advanceMillis(5000);
 
         assertThat(city.getTask("home", "camera").getSpec().getMemoryMib()).isEqualTo(2048);
+    }
+
+    /** Returns an answer that only the winner has, which is not a witness. */
+    private Answer offloadToSiteD() {
+        WITNESSES.forEach(witness -> city.setRoundTrip("home", witness, 40));
+        city.advanceMillis(30_000);
+        city.submitTask("home", createFailoverTask("camera").setLatencyLimitMs(20));
+        dropWritesOfHome();
+        return city.callSite("home", OFFLOAD.toBuilder()).getAnswer();
     }
 
     private static ClientRequest.Builder createUpdate(int memoryMib) {

@@ -87,9 +87,15 @@ class SiteFailoverTest extends AbstractFailoverTest {
 
     @Test
     void keepsRemoteTasksRunningWhenTheSuccessorsLeaderFailsAsItBeginsToAct() {
-        city.callSite("home", ClientRequest.newBuilder().setSubmit(SubmitTask.newBuilder().setSpec(createFailoverTask("remote")).setHost("d")));
+        city.callSite(
+                "home",
+                ClientRequest.newBuilder()
+                        .setSubmit(SubmitTask.newBuilder()
+                                .setSpec(createFailoverTask("remote"))
+                                .setHost("d")));
         city.advanceMillis(5000);
-        FrameCapture listingRequests = city.interceptFrames(isFrom("a").and(hasMessage(SiteMessage::hasListingRequest)));
+        FrameCapture listingRequests =
+                city.interceptFrames(isFrom("a").and(hasMessage(SiteMessage::hasListingRequest)));
 
         cutPower("home");
         listingRequests.awaitFrame();
