@@ -53,6 +53,9 @@ final class LoadDriver implements ReplayTarget {
 
     private static final long HEALTH_TIMEOUT_MS = 500;
 
+    /** A node answers before its sampler has started, and that start would compete with a short burst. */
+    private static final long SAMPLER_START_US = 500_000;
+
     private final Scenario scenario;
     private final ReplayTiming timing;
     private final ClusterManifest manifest;
@@ -304,7 +307,9 @@ final class LoadDriver implements ReplayTarget {
                     initialGcTimeMs = readGcTimeMs();
                     progress.accept(
                             "replaying " + scenario.timedEvents().size() + " timed events, then waiting at least 10 s");
-                    deliverResult(usageControl.startSampling(scenario, timing), _ -> onPrepared.run());
+                    deliverResult(
+                            usageControl.startSampling(scenario, timing),
+                            _ -> scheduleAt(getTimeUs() + SAMPLER_START_US, onPrepared));
                 });
     }
 

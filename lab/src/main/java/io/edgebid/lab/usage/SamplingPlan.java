@@ -16,7 +16,7 @@ public record SamplingPlan(int intervalMs, long burstMs, long totalMs, boolean i
     private static final int NON_LEADER_INTERVAL_FACTOR = 8;
     private static final int SAMPLES_PER_BURST = 40;
     /** Covers the time until every node has its plan, and the last request's deadline. */
-    private static final int BURST_MARGIN_MS = 3_000;
+    private static final int BURST_MARGIN_MS = 3_500;
 
     public SamplingPlan {
         checkRange("interval_ms", intervalMs, MIN_INTERVAL_MS, MAX_INTERVAL_MS);

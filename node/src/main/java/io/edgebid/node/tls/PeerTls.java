@@ -242,7 +242,11 @@ public final class PeerTls {
     public void exerciseHandshake() {
         try {
             var _ = authenticateSelf();
-        } catch (SSLException | CertificateException | DecoderException _) {
+            // The JDK caches both results, so only a new copy takes the path of a new peer's certificate.
+            X509Certificate copy = Certificates.parseCertificates(chain[chain.length - 1].getEncoded())[0];
+            copy.verify(
+                    findAuthority(chain).orElseThrow(CertificateException::new).getPublicKey());
+        } catch (SSLException | GeneralSecurityException | DecoderException _) {
             // The certificate has expired since it was loaded, which the node reports by itself.
         }
     }
