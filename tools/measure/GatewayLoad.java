@@ -4,7 +4,10 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import io.edgebid.api.ClientConfig;
+import io.edgebid.api.EventFilter;
+import io.edgebid.api.EventType;
 import io.edgebid.api.PlacementAnswer;
+import io.edgebid.api.TaskEvent;
 import io.edgebid.api.json.Json;
 import io.edgebid.cli.site.SiteOptions;
 import io.edgebid.client.ClientTransport;
@@ -45,6 +48,8 @@ static final int CUTOVER_MS = 50;
 static final int MOVED_PERCENT = 30;
 static final int SHED_COUNT = 100;
 static final int TASKS_PER_SERVER = 500;
+static final int IDLE_COLUMN = 4;
+static final int STEAL_COLUMN = 8;
 static final String CHUNK_START = "data: {\"id\":\"chatcmpl-00000000000000000000000000000000\",\"object\":\"chat.completion.chunk\","
         + "\"created\":1800000000,\"model\":\"m\",\"choices\":[{\"index\":0,\"delta\":{\"content\":\"";
 
@@ -60,7 +65,10 @@ final AtomicInteger streamingCount = new AtomicInteger();
 final AtomicInteger failureCount = new AtomicInteger();
 final AtomicInteger continuedCount = new AtomicInteger();
 final Map<Integer, AtomicLong> lastNanosByClient = new ConcurrentHashMap<>();
+final Map<Integer, String> portsByClient = new ConcurrentHashMap<>();
 final Map<String, Integer> answerCounts = new ConcurrentSkipListMap<>();
+final List<String> eventLines = new ArrayList<>();
+final Map<String, Map<EventType, Long>> eventMsByTask = new HashMap<>();
 final Recorder delaysUs = new Recorder(3);
 final Recorder pausesMs = new Recorder(3);
 
@@ -104,8 +112,9 @@ void main(String[] arguments) throws Exception {
             // A task is prepared before its cutover, and a lease that the sheds kept from being renewed ends later.
             measurePhase(mode + " afterwards", proxy, PHASE_S);
             System.out.println("answers to the sheds: " + answerCounts);
+            printMovePhases(directory);
         }
-        long stalledCount = lastNanosByClient.values().stream().filter(nanos -> System.nanoTime() - nanos.get() > 1e9).count();
+        long stalledCount = traceSilentStreams();
         passed = failureCount.get() == 0 && streamingCount.get() == streamCount && stalledCount == 0
                 && continuedCount.get() >= (moves ? movedCount : 0);
         System.out.printf("%s: %d continued, %d without a token for 1 s%n", passed ? "passed" : "FAILED", continuedCount.get(), stalledCount);
@@ -114,6 +123,20 @@ void main(String[] arguments) throws Exception {
         proxy.destroyForcibly();
     }
     System.exit(passed ? 0 : 1);
+}
+
+/** Returns how many streams have had no token for 1 s. Prints their servers, and whether they continue. */
+long traceSilentStreams() throws InterruptedException {
+    long startNanos = System.nanoTime();
+    List<Integer> silent = lastNanosByClient.keySet().stream().filter(index -> startNanos - lastNanosByClient.get(index).get() > 1e9).toList();
+    if (!silent.isEmpty()) {
+        System.out.println("silent streams by their server's port: " + silent.stream().collect(
+                Collectors.groupingBy(index -> portsByClient.getOrDefault(index, "none"), Collectors.summarizingLong(index -> (startNanos - lastNanosByClient.get(index).get()) / 1_000_000))));
+        BooleanSupplier continued = () -> silent.stream().allMatch(index -> lastNanosByClient.get(index).get() > startNanos);
+        waitUntil(continued, 3 * PHASE_S);
+        System.out.printf("%s after a further %.1f s%n", continued.getAsBoolean() ? "all have continued" : "some are silent", (System.nanoTime() - startNanos) / 1e9);
+    }
+    return silent.size();
 }
 
 void waitUntil(BooleanSupplier condition, int timeoutS) throws InterruptedException {
@@ -142,6 +165,7 @@ void scheduleMoves(int movedCount, Path cityDirectory) throws IOException {
     if (cityDirectory != null) {
         ClientConfig city = ClientConfig.read(cityDirectory);
         SiteClient origin = new SiteClient(ClientTransport.createWithoutWarmUp(1), SiteOptions.readSite(city, city.getSite("a")));
+        origin.followEvents(null, EventFilter.ALL, this::recordEvent);
         step = _ -> origin.shedTasks(Math.ceilDiv(movedCount, SHED_COUNT)).whenComplete((shed, failure) -> {
             if (shed == null) {
                 answerCounts.merge("failed shed", 1, Integer::sum);
@@ -158,27 +182,59 @@ void scheduleMoves(int movedCount, Path cityDirectory) throws IOException {
     }
 }
 
+synchronized void recordEvent(TaskEvent event) {
+    long nowMs = System.currentTimeMillis();
+    eventLines.add(nowMs + " " + Json.toText(event));
+    if (event.task() != null) {
+        eventMsByTask.computeIfAbsent(event.task(), _ -> new EnumMap<>(EventType.class)).putIfAbsent(event.type(), nowMs);
+    }
+}
+
+/** The times are those at which the origin's events arrived here. */
+synchronized void printMovePhases(Path directory) throws IOException {
+    Files.write(directory.resolve("events.txt"), eventLines);
+    Map<String, Histogram> durationsByPhase = new TreeMap<>();
+    Map<String, Integer> countsByType = new TreeMap<>();
+    for (Map<EventType, Long> eventMs : eventMsByTask.values()) {
+        EventType previous = null;
+        for (EventType type : List.of(EventType.PLACED, EventType.CUTOVER, EventType.HANDED_OVER, EventType.STARTED, EventType.READY)) {
+            if (eventMs.containsKey(type)) {
+                if (previous != null) {
+                    durationsByPhase.computeIfAbsent(previous + " to " + type, _ -> new Histogram(3)).recordValue(Math.max(0, eventMs.get(type) - eventMs.get(previous)));
+                }
+                previous = type;
+            }
+        }
+        eventMs.keySet().forEach(type -> countsByType.merge(type.name(), 1, Integer::sum));
+    }
+    System.out.println("tasks by event: " + countsByType);
+    durationsByPhase.forEach((phase, durations) -> System.out.printf("%s: %d, p50 %d p99 %d max %d ms%n",
+            phase, durations.getTotalCount(), durations.getValueAtPercentile(50), durations.getValueAtPercentile(99), durations.getMaxValue()));
+}
+
 void measurePhase(String name, Process proxy, int durationS) throws Exception {
     delaysUs.reset();
     pausesMs.reset();
     double startCpuS = readCpuSeconds(proxy);
-    double startStealS = readStealSeconds();
+    double startStealS = readHostSeconds(STEAL_COLUMN);
+    double startIdleS = readHostSeconds(IDLE_COLUMN);
     long startNanos = System.nanoTime();
     Thread.sleep(Duration.ofSeconds(durationS));
     double elapsedS = (System.nanoTime() - startNanos) / 1e9;
     Histogram delays = delaysUs.getIntervalHistogram();
     Histogram pauses = pausesMs.getIntervalHistogram();
-    System.out.printf("%s: %d streams, %d failed, %.0f tokens/s, delay p50 %.2f p90 %.2f p99 %.2f max %.0f ms, proxy %.2f cores, steal %.2f cores",
+    System.out.printf("%s: %d streams, %d failed, %.0f tokens/s, delay p50 %.2f p90 %.2f p99 %.2f max %.0f ms, proxy %.2f cores, steal %.2f, idle %.2f",
             name, streamingCount.get(), failureCount.get(), delays.getTotalCount() / elapsedS, delays.getValueAtPercentile(50) / 1e3,
             delays.getValueAtPercentile(90) / 1e3, delays.getValueAtPercentile(99) / 1e3, delays.getMaxValue() / 1e3,
-            (readCpuSeconds(proxy) - startCpuS) / elapsedS, (readStealSeconds() - startStealS) / elapsedS);
+            (readCpuSeconds(proxy) - startCpuS) / elapsedS, (readHostSeconds(STEAL_COLUMN) - startStealS) / elapsedS,
+            (readHostSeconds(IDLE_COLUMN) - startIdleS) / elapsedS);
     System.out.println(pauses.getTotalCount() == 0 ? "" : ", %d pauses: p50 %d p99 %d max %d ms".formatted(
             pauses.getTotalCount(), pauses.getValueAtPercentile(50), pauses.getValueAtPercentile(99), pauses.getMaxValue()));
 }
 
-/** The time that a hypervisor has withheld from this host's processors. */
-double readStealSeconds() throws IOException {
-    return Long.parseLong(Files.readAllLines(Path.of("/proc/stat")).getFirst().split(" +")[8]) / 100.0;
+/** Returns a sum over all of this host's processors, from /proc/stat. */
+double readHostSeconds(int column) throws IOException {
+    return Long.parseLong(Files.readAllLines(Path.of("/proc/stat")).getFirst().split(" +")[column]) / 100.0;
 }
 
 double readCpuSeconds(Process proxy) {
@@ -194,19 +250,20 @@ void startWheel(EventLoop loop) {
     long[] tick = {0};
     Runnable[] step = new Runnable[1];
     step[0] = () -> {
-        wheel.get((int) (tick[0]++ % TOKEN_INTERVAL_MS)).forEach(Generator::sendToken);
+        // A write that fails closes its channel, which removes it from the slot.
+        List.copyOf(wheel.get((int) (tick[0]++ % TOKEN_INTERVAL_MS))).forEach(Generator::sendToken);
         loop.schedule(step[0], startNanos + tick[0] * 1_000_000 - System.nanoTime(), TimeUnit.NANOSECONDS);
     };
     loop.execute(step[0]);
 }
 
-/** Each token is " INDEX:NANOS:FIRST", where FIRST marks the first of a continuation. */
+/** Each token is " INDEX:NANOS:PORT". PORT is the server's in the first token of each request, and else 0. */
 final class Generator extends SimpleChannelInboundHandler<FullHttpRequest> {
     final boolean adapter;
     Channel channel;
     Set<Generator> slot;
     int tokenCount;
-    boolean continuing;
+    int firstTokenPort;
 
     Generator(boolean adapter) {
         this.adapter = adapter;
@@ -228,7 +285,7 @@ final class Generator extends SimpleChannelInboundHandler<FullHttpRequest> {
             return;
         }
         tokenCount = (int) prefix.chars().filter(letter -> letter == ' ').count();
-        continuing = tokenCount > 0;
+        firstTokenPort = ((InetSocketAddress) channel.localAddress()).getPort();
         generatorsByPath.put(request.uri(), this);
         HttpResponse response = new DefaultHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.OK);
         HttpUtil.setTransferEncodingChunked(response, !adapter);
@@ -245,8 +302,8 @@ final class Generator extends SimpleChannelInboundHandler<FullHttpRequest> {
     }
 
     void sendToken() {
-        String text = " " + tokenCount++ + ":" + System.nanoTime() + ":" + (continuing ? 1 : 0);
-        continuing = false;
+        String text = " " + tokenCount++ + ":" + System.nanoTime() + ":" + firstTokenPort;
+        firstTokenPort = 0;
         String line = adapter
                 ? tokenCount + " " + text + "\n"
                 : CHUNK_START + text + "\"},\"logprobs\":null,\"finish_reason\":null}]}\n\n";
@@ -299,7 +356,7 @@ void startClient(int port, int index) {
                         streamingCount.addAndGet(expectedIndex == 0 ? 1 : 0);
                         failureCount.addAndGet(Integer.parseInt(fields[0]) == expectedIndex++ ? 0 : 1);
                         delaysUs.recordValue((nowNanos - Long.parseLong(fields[1])) / 1000);
-                        if (fields[2].equals("1")) {
+                        if (!fields[2].equals("0") && portsByClient.put(index, fields[2]) != null) {
                             continuedCount.incrementAndGet();
                             pausesMs.recordValue((nowNanos - lastNanos.get()) / 1_000_000);
                         }
@@ -367,7 +424,8 @@ List<String> startCity(Path directory, int port, int streamCount) throws Excepti
             site.formatted("b", Math.max(3, movedCount / TASKS_PER_SERVER + 2), TASKS_PER_SERVER, movedCount)));
     // The sandbox shows a server only the paths that its command names.
     Path jars = Path.of("cli/target").toAbsolutePath();
-    List<String> server = List.of(ProcessHandle.current().info().command().orElseThrow(), "-Xmx256m", "-XX:+UseSerialGC", "-XX:ActiveProcessorCount=2",
+    // With C2, an idle server would compile for seconds of processor time just as the moves arrive.
+    List<String> server = List.of(ProcessHandle.current().info().command().orElseThrow(), "-Xmx256m", "-XX:TieredStopAtLevel=1", "-XX:+UseSerialGC", "-XX:ActiveProcessorCount=2",
             "-DtokenIntervalMs=" + TOKEN_INTERVAL_MS, "-Djars=" + jars, "-cp", jars + "/edgebid.jar:" + jars + "/lib/*",
             Path.of("tools/measure/GatewayLoad.java").toAbsolutePath().toString(), "server", "{port}");
     Files.write(directory.resolve("executor.json"), Json.toBytes(Map.of("first_port", 1100, "last_port", 1100 + 3 * streamCount, "models", Map.of(
