@@ -31,12 +31,15 @@ public final class AdapterMain {
                         reports);
             default -> throw new IllegalArgumentException("adapter must be openai or http, got " + arguments[0]);
         };
+        Thread warmUp = adapter instanceof OpenAiAdapter ? new AdapterWarmUp().startConversations() : null;
         adapter.waitUntilLoaded();
         reports.sendReport("loaded");
         BufferedReader input = new BufferedReader(new InputStreamReader(System.in, UTF_8));
         for (String line = input.readLine(); line != null; line = input.readLine()) {
-            adapter.handleInstruction(
-                    Json.parse(line.getBytes(UTF_8), Instruction.class, "instruction", Json.UnknownKeys.IGNORE));
+            if (warmUp != null) {
+                warmUp.interrupt();
+            }
+            adapter.handleInstruction(Instruction.parseLine(line));
         }
         System.exit(ExitCodes.SUCCESS);
     }

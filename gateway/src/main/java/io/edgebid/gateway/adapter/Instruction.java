@@ -1,5 +1,8 @@
 package io.edgebid.gateway.adapter;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.edgebid.api.json.Json;
 import org.jspecify.annotations.Nullable;
 
 /** An instruction of the node (docs/model-servers.md). Only {@code prepare} and {@code start} have the optional fields. */
@@ -12,4 +15,8 @@ record Instruction(
         @Nullable Long fencingToken,
         @Nullable String host,
         @Nullable Integer port,
-        @Nullable String checkpoint) {}
+        @Nullable String checkpoint) {
+    static Instruction parseLine(String line) {
+        return Json.parse(line.getBytes(UTF_8), Instruction.class, "instruction", Json.UnknownKeys.IGNORE);
+    }
+}

@@ -4,27 +4,19 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
-import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import io.edgebid.api.json.InvalidInputException;
 import io.edgebid.api.json.Json;
-import io.edgebid.gateway.protocol.AdapterConnections;
 import io.edgebid.gateway.protocol.AdapterEndpoint;
 import io.edgebid.gateway.protocol.Http2Pipelines;
-import io.edgebid.gateway.protocol.ReplyAttempt;
-import io.edgebid.gateway.protocol.ReplyRequest;
 import io.edgebid.gateway.protocol.SessionParameters;
 import io.edgebid.gateway.protocol.Sockets;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.EventLoop;
 import io.netty.handler.codec.http2.Http2StreamFrameToHttpObjectCodec;
-import java.net.InetAddress;
 import java.net.InetSocketAddress;
-import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.UUID;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -33,9 +25,7 @@ import org.jspecify.annotations.Nullable;
  * replies. So a move seldom waits for a handshake.
  */
 final class OpenAiAdapter implements Adapter {
-    private static final int WARM_UP_REQUEST_COUNT = 3;
-
-    private final EventLoop loop = Sockets.createLoops(1).next();
+    private final EventLoop loop;
     private final AdapterCertificate certificate = AdapterCertificate.generateCertificate();
     private final Map<String, ChatSession> sessionsById = new HashMap<>();
     private final PrefillMeter prefills = new PrefillMeter(System::nanoTime);
@@ -46,6 +36,11 @@ final class OpenAiAdapter implements Adapter {
     private @Nullable ChannelFuture sharedListener;
 
     OpenAiAdapter(int serverPort, NodeReports reports) {
+        this(Sockets.createLoops(1).next(), serverPort, reports);
+    }
+
+    OpenAiAdapter(EventLoop loop, int serverPort, NodeReports reports) {
+        this.loop = loop;
         this.server = new ChatServer(loop, serverPort);
         this.reports = reports;
     }
@@ -56,8 +51,12 @@ final class OpenAiAdapter implements Adapter {
         if (!probed.continuesReplies()) {
             reports.log().accept("the server cannot continue a reply, so each is sent only once it is complete");
         }
-        warmUp(probed);
-        profile = probed;
+        startSessions(probed);
+    }
+
+    /** Must precede the first instruction. */
+    void startSessions(ServerProfile serverProfile) {
+        profile = serverProfile;
         var _ = loop.scheduleWithFixedDelay(
                 () -> sessionsById.values().forEach(ChatSession::checkProgress), 1, 1, TimeUnit.SECONDS);
     }
@@ -118,46 +117,14 @@ final class OpenAiAdapter implements Adapter {
                         reports));
     }
 
-    private void initializeConnection(Channel channel, Map<String, ChatSession> sessions) {
+    private void initializeConnection(Channel channel) {
         Http2Pipelines.addHandlers(
                 channel,
                 certificate.tls(),
                 Sockets.createInitializer(stream -> stream.pipeline()
                         .addLast(
                                 new Http2StreamFrameToHttpObjectCodec(/* isServer= */ true),
-                                new ReplyRequestHandler(sessions))));
-    }
-
-    /** A JVM's first handshake and reply take 300 ms, which would add to the pause of the first move here. */
-    private void warmUp(ServerProfile probed) {
-        String key = UUID.randomUUID().toString();
-        ChatSession session = new ChatSession(
-                "0",
-                new SessionParameters(SessionParameters.computeDigest(key), 1),
-                server,
-                probed,
-                new PrefillMeter(System::nanoTime),
-                new NodeReports(_ -> {}, _ -> {}));
-        loop.execute(session::startServing);
-        Channel listener = Sockets.bindListener(
-                        loop,
-                        new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 0),
-                        channel -> initializeConnection(channel, Map.of("0", session)))
-                .syncUninterruptibly()
-                .channel();
-        AdapterEndpoint endpoint = new AdapterEndpoint("127.0.0.1", getPort(listener), "/0", certificate.fingerprint());
-        for (int count = 0; count < WARM_UP_REQUEST_COUNT; count++) {
-            CompletableFuture<Integer> status = new CompletableFuture<>();
-            loop.execute(() -> new ReplyAttempt(0, _ -> {}, _ -> {}, status::complete)
-                    .sendRequest(
-                            new AdapterConnections(loop),
-                            endpoint,
-                            key,
-                            new ReplyRequest(key, JsonNodeFactory.instance.objectNode(), 0),
-                            ByteBuffer.wrap(Json.toBytes(ServerProfile.createProbeRequest()))));
-            var _ = status.join();
-        }
-        var _ = listener.close();
+                                new ReplyRequestHandler(sessionsById))));
     }
 
     private static int getPort(Channel listener) {
@@ -166,8 +133,7 @@ final class OpenAiAdapter implements Adapter {
 
     private void reportEndpoint(String id, String host, int port) {
         if (sharedListener == null || sharedListener.cause() != null) {
-            sharedListener = Sockets.bindListener(
-                    loop, new InetSocketAddress(host, port), channel -> initializeConnection(channel, sessionsById));
+            sharedListener = Sockets.bindListener(loop, new InetSocketAddress(host, port), this::initializeConnection);
         }
         ChannelFuture binding = sharedListener;
         binding.addListener(_ -> {

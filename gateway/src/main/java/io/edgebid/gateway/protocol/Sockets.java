@@ -13,6 +13,7 @@ import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.util.NetUtil;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.Future;
 import io.netty.util.concurrent.Promise;
@@ -58,7 +59,9 @@ public final class Sockets {
                 .option(ChannelOption.SO_KEEPALIVE, true)
                 .disableResolver()
                 .handler(createInitializer(initializer));
-        LOOKUP_EXECUTOR.execute(() -> {
+        Executor executor =
+                NetUtil.isValidIpV4Address(host) || NetUtil.isValidIpV6Address(host) ? Runnable::run : LOOKUP_EXECUTOR;
+        executor.execute(() -> {
             try {
                 ChannelFuture connection = bootstrap.connect(new InetSocketAddress(host, port));
                 connection.addListener(_ -> {

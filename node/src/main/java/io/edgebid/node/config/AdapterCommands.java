@@ -31,6 +31,7 @@ final class AdapterCommands {
                 "-XX:-UsePerfData",
                 "-XX:+ExitOnOutOfMemoryError",
                 "-XX:+DisplayVMOutputToStderr",
+                "-Dio.netty.leakDetection.level=disabled",
                 "--sun-misc-unsafe-memory-access=allow",
                 "--enable-native-access=ALL-UNNAMED",
                 // Nothing reads these. They name the directory in /etc to which a distribution's JDK links, and that of
