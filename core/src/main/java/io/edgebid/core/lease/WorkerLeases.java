@@ -262,6 +262,14 @@ public final class WorkerLeases {
         return context.getLedger().hasFormat(Formats.RELEASE_0_6) && nodesWithoutStateStore.isEmpty();
     }
 
+    /** Returns the rate at which the states of moves leave this site, or 0 unless some wait for its uplink. */
+    public long sumMoveBytesPerSecond() {
+        return sessionsByNode.values().stream()
+                .filter(session -> context.getAge(session.reportReceiptNanos) < REPORT_TIMEOUT)
+                .mapToLong(session -> session.moveBytesPerSecond)
+                .sum();
+    }
+
     public List<Integer> listNodesWithoutStateStore() {
         return nodesWithoutStateStore.stream().boxed().toList();
     }

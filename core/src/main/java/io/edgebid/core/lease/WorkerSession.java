@@ -41,6 +41,7 @@ final class WorkerSession {
     boolean digestMatched;
     boolean runsProcesses;
     int formatVersion;
+    long moveBytesPerSecond;
     boolean lacksStateStore;
     ProcessorReport processor = ProcessorReport.getDefaultInstance();
     /** Empty if the node can run any model. */
@@ -110,6 +111,7 @@ final class WorkerSession {
         catalogStatus = report.getCatalogStatus();
         modelFetches = report.getModelFetchesList();
         maxSlotsPerExecution = toLimit(report.getMaxSlotsPerExecution());
+        moveBytesPerSecond = report.getMoveBytesPerS();
         reportReceiptNanos = nowNanos;
         disconnected = false;
         unansweredSinceNanos = Timing.NEVER;

@@ -40,6 +40,8 @@ public final class SiteFinder {
     /** The largest shed fits. */
     private static final int MAX_SEARCH_COUNT = 10_000;
 
+    private record DeferredAward(SiteSearch open, NegotiationResult.Awarded awarded) {}
+
     private final LeaderContext context;
     private final Manager manager;
     private final CapacityPolicy capacity;
@@ -48,6 +50,9 @@ public final class SiteFinder {
     private final ForwardingUplink forwarding;
     private final TransferQueues transfers;
     private final List<SiteSearch> unplacedSearches = new ArrayList<>();
+    /** The winners of a shed whose states may not leave in time, until the uplink's rate is known. */
+    private final List<DeferredAward> deferredAwards = new ArrayList<>();
+
     private int searchCount;
     private int backgroundSearchCount;
 
@@ -256,18 +261,47 @@ public final class SiteFinder {
     private void handleResult(SiteSearch open, NegotiationResult result) {
         open.result = result;
         if (result instanceof NegotiationResult.Awarded awarded) {
-            Placement winner = awarded.placement();
-            if (open.closed) {
-                context.send(
-                        winner.getSite(),
-                        Placements.createRelease(
-                                Placements.toAttempt(open.search.spec().getId(), winner)));
-            } else {
-                award(open, TaskCodec.decodeId(winner), winner.getMachine(), winner.getRttMs(), awarded.readiness());
-            }
+            handleAward(open, awarded);
         } else if (!open.closed) {
             awaitWorkerReports(open, () -> handleNoWinner(open));
         }
+    }
+
+    private void handleAward(SiteSearch open, NegotiationResult.Awarded awarded) {
+        Placement winner = awarded.placement();
+        if (open.closed) {
+            context.send(
+                    winner.getSite(),
+                    Placements.createRelease(
+                            Placements.toAttempt(open.search.spec().getId(), winner)));
+        } else if (!awaitsUplinkRate(open)) {
+            award(open, TaskCodec.decodeId(winner), winner.getMachine(), winner.getRttMs(), awarded.readiness());
+        } else {
+            if (deferredAwards.isEmpty()) {
+                context.schedule(Timing.TICK_INTERVAL / 2, this::retryDeferredAwards);
+            }
+            open.deferred = true;
+            deferredAwards.add(new DeferredAward(open, awarded));
+        }
+    }
+
+    private void retryDeferredAwards() {
+        List<DeferredAward> due = List.copyOf(deferredAwards);
+        deferredAwards.clear();
+        due.forEach(deferred -> handleAward(deferred.open(), deferred.awarded()));
+    }
+
+    /** A shed stops what it has placed at its deadline, so it lets its first states measure the uplink for the others. */
+    private boolean awaitsUplinkRate(SiteSearch open) {
+        if (open.search.overrun() != Search.Overrun.REFUSE
+                || context.getAge(open.search.startNanos()) >= Timing.PREPARATION_DEADLINE - Timing.TICK_INTERVAL) {
+            return false;
+        }
+        TaskRecord row = getRow(open);
+        long sizeBytes = Placements.findStoredBytes(context, row);
+        return sizeBytes > 0
+                && context.isLocal(row.getPlacement().getSite())
+                && !transfers.hasAmpleRate(sizeBytes, workers.sumMoveBytesPerSecond());
     }
 
     /** A new leader does not know all of its room yet, so it tries a task that it has declined again before it gives up. */
@@ -302,11 +336,13 @@ public final class SiteFinder {
         String source = row.getPlacement().getSite();
         long leavingBytes =
                 row.hasPlacement() && !source.equals(id.site()) ? Placements.findStoredBytes(context, row) : 0;
+        // An earlier measurement is of the transfers' slow start.
+        long bytesPerSecond = leavingBytes > 0 && open.deferred ? workers.sumMoveBytesPerSecond() : 0;
         open.onResult.accept(new Input.Awarded(
                 id,
                 machine,
                 rttMs,
-                transfers.includeTransfer(readiness, source, leavingBytes, rttMs, searchCount),
+                transfers.includeTransfer(readiness, source, leavingBytes, bytesPerSecond),
                 open.result == null ? 0 : open.result.roundCount()));
         if (getRow(open).hasPreparation()) {
             transfers.addTransfer(source, row.getSpec().getId(), leavingBytes);

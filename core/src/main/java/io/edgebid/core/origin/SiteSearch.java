@@ -36,6 +36,8 @@ public final class SiteSearch {
     DeclineReason localDecline;
 
     boolean closed;
+    /** Its award has waited for a measurement of the uplink. */
+    boolean deferred;
 
     SiteSearch(
             TaskRecord row, Effect.SearchStarted started, Consumer<Input> onResult, Consumer<RefusalReason> onRefused) {

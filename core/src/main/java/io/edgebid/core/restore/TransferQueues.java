@@ -1,14 +1,12 @@
 package io.edgebid.core.restore;
 
 import io.edgebid.core.leader.LeaderContext;
-import io.edgebid.core.model.Checkpoints;
 import io.edgebid.core.model.Cutovers;
 import io.edgebid.core.model.Readiness;
 import io.edgebid.core.model.Site;
 import io.edgebid.core.model.Timing;
 import io.edgebid.core.proto.Checkpoint;
 import io.edgebid.core.proto.TaskRecord;
-import io.edgebid.core.state.CongestionWindow;
 import java.util.HashMap;
 import java.util.Map;
 
@@ -36,22 +34,32 @@ public final class TransferQueues {
     }
 
     /**
-     * Adds the transfer of a stored state from {@code site} to a winner's {@code readiness}. Its bound also holds for a
-     * machine that is so short of processor time that it sends only two chunks in each round trip.
+     * Adds the transfer of a stored state from {@code site} to a winner's {@code readiness}.
      *
-     * @param searchCount of the moves that are being negotiated, whose states may overtake this one
+     * @param bytesPerSecond the rate of that site's moves, or 0 if only its declared uplink is known
      */
-    public Readiness includeTransfer(Readiness readiness, String site, long sizeBytes, double rttMs, int searchCount) {
+    public Readiness includeTransfer(Readiness readiness, String site, long sizeBytes, long bytesPerSecond) {
         if (sizeBytes == 0 || !context.getDirectory().containsSite(site)) {
             return readiness;
         }
-        Site source = context.getDirectory().getSite(site);
         long queuedBytes = getPrunedQueue(site).totalBytes + sizeBytes;
-        long congestedNanos = MAX_SLOWDOWN * computeSendNanos(source, queuedBytes + searchCount * sizeBytes);
-        long starvedNanos = sizeBytes
-                / (2 * Checkpoints.MAX_INLINE_BYTES)
-                * (Timing.fromMillis(rttMs) + CongestionWindow.TARGET_DELAY);
-        return readiness.withTransfer(computeSendNanos(source, queuedBytes), Math.max(congestedNanos, starvedNanos));
+        return readiness.withTransfer(
+                bytesPerSecond == 0
+                        ? computeSendNanos(context.getDirectory().getSite(site), queuedBytes)
+                        : computeSendNanos(queuedBytes, bytesPerSecond));
+    }
+
+    /**
+     * Returns whether a further state can leave this site in a shed's time with no better measurement than {@code
+     * bytesPerSecond}, which may be 0. The first one does, since only its transfer can measure the uplink.
+     */
+    public boolean hasAmpleRate(long sizeBytes, long bytesPerSecond) {
+        long earlierBytes = getPrunedQueue(context.getSiteId()).totalBytes;
+        long queuedBytes = earlierBytes + sizeBytes;
+        return earlierBytes == 0
+                || !Cutovers.isSlow(MAX_SLOWDOWN * computeSendNanos(context.getSite(), queuedBytes))
+                // The first samples are noisy.
+                || (bytesPerSecond > 0 && !Cutovers.isSlow(2 * computeSendNanos(queuedBytes, bytesPerSecond)));
     }
 
     /** Queues the state of a task until it has no handover from {@code site}. */
@@ -84,5 +92,9 @@ public final class TransferQueues {
     private static long computeSendNanos(Site site, long sizeBytes) {
         long sendMicros = Byte.SIZE * sizeBytes / Math.max(1, site.uplinkMbps());
         return Timing.fromMicros(Math.min(sendMicros, Timing.toMicros(Cutovers.MAX_PREPARATION)));
+    }
+
+    private static long computeSendNanos(long sizeBytes, long bytesPerSecond) {
+        return Math.min(Timing.fromSeconds((double) sizeBytes / bytesPerSecond), Cutovers.MAX_PREPARATION);
     }
 }

@@ -60,6 +60,9 @@ public final class CongestionWindow<P> {
         /** The latest acknowledgement, or the send that began this busy period. */
         long progressNanos;
 
+        /** For how long the peer's machine stalls, by its latest reply. */
+        long stallNanos;
+
         long baseRttNanos = Long.MAX_VALUE;
         long previousRttNanos = Long.MAX_VALUE;
         /** Since when each round trip has been above its target. */
@@ -87,7 +90,7 @@ public final class CongestionWindow<P> {
 
     private long nextProbeNanos = Timing.NEVER;
     private long stallNanos;
-    private int stalledWindowBytes;
+    private long stalledWindowBytes;
     private boolean congested;
     private long congestionNanos = Timing.NEVER;
     /** The latest estimate of the wait in the link's queue, and its time. */
@@ -101,9 +104,14 @@ public final class CongestionWindow<P> {
     }
 
     /** Takes delays of up to {@code newStallNanos} for this machine's own, while the window is under {@code maxWindowBytes}. */
-    public void tolerateStalls(long newStallNanos, int maxWindowBytes) {
+    public void tolerateStalls(long newStallNanos, long maxWindowBytes) {
         stallNanos = newStallNanos;
         stalledWindowBytes = maxWindowBytes;
+    }
+
+    /** The same for the delays of the frames to {@code peer}. */
+    public void toleratePeerStalls(P peer, long peerStallNanos) {
+        paths.computeIfAbsent(peer, _ -> new Path()).stallNanos = peerStallNanos;
     }
 
     /** Returns whether a frame may be sent to a peer that has none in flight. */
@@ -208,11 +216,13 @@ public final class CongestionWindow<P> {
         path.previousRttNanos = rttNanos;
         drainedNanos = Math.min(drainedNanos, nowNanos);
         if (acknowledgedBytes > 0 && sentNanos >= drainedNanos) {
-            queueDelayNanos = filteredRttNanos - path.baseRttNanos;
+            long toleranceNanos = stallNanos + path.stallNanos;
+            // A stall that counted as a queue would give a new path too short a base, and so a queue that never drains.
+            queueDelayNanos = Math.max(0, filteredRttNanos - path.baseRttNanos - toleranceNanos);
             queueNanos = nowNanos;
             long targetRttNanos =
                     path.baseRttNanos + Math.max(TARGET_DELAY, path.baseRttNanos >> 2) / urgency.delayDivisor;
-            targetRttNanos += windowBytes < stalledWindowBytes ? stallNanos : 0;
+            targetRttNanos += windowBytes < stalledWindowBytes ? toleranceNanos : 0;
             double gain = (double) targetRttNanos / Math.max(1, filteredRttNanos) - 1;
             path.delayedNanos = gain < 0 ? Math.min(path.delayedNanos, nowNanos) : Long.MAX_VALUE;
             // A pause of either machine delays the frames that were in flight. Only a queue delays the later ones too,

@@ -60,6 +60,9 @@ public interface StateStore {
      */
     void startCutover(StateKey key, MovingTask task);
 
+    /** Returns the rate at which the states of moves leave for other sites, or 0 unless some wait for the uplink. */
+    long getMoveBytesPerSecond();
+
     /** Runs {@code onReply} once the store has taken every earlier call. It does not while its disk blocks a read or a write. */
     void sendPing(Runnable onReply);
 

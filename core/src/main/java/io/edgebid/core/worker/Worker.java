@@ -41,6 +41,7 @@ public final class Worker {
     private long commandNanos = Timing.NEVER;
     private long term;
     private long sequenceNumber;
+    private long reportedMoveBytesPerSecond;
     private boolean digestMatched;
     private boolean shuttingDown;
     private @Nullable Evacuation evacuation;
@@ -176,6 +177,9 @@ public final class Worker {
             sendHeartbeat(nowNanos);
         } else {
             reportChanges(nowNanos);
+            if (getMoveBytesPerSecond() != reportedMoveBytesPerSecond) {
+                reportSender.accept(createReport(nowNanos).build());
+            }
         }
     }
 
@@ -363,7 +367,12 @@ public final class Worker {
         }
     }
 
+    private long getMoveBytesPerSecond() {
+        return states == null ? 0 : states.getStore().getMoveBytesPerSecond();
+    }
+
     private WorkerReport.Builder createReport(long nowNanos) {
+        reportedMoveBytesPerSecond = getMoveBytesPerSecond();
         WorkerReport.Builder report = WorkerReport.newBuilder().addAllModelFetches(executor.listModelFetches());
         CatalogStatus catalogStatus = executor.getCatalogStatus();
         if (catalogStatus != null) {
@@ -376,6 +385,7 @@ public final class Worker {
                 .setShuttingDown(shuttingDown)
                 .setDiskSlow(blobs.isDiskSlow())
                 .setLacksStateStore(states == null)
+                .setMoveBytesPerS(reportedMoveBytesPerSecond)
                 .setHasSavedExecutions(saved.hasLateResults())
                 .addAllPreparations(preparations.takeStatuses())
                 .setRunsProcesses(executor.runsProcesses())

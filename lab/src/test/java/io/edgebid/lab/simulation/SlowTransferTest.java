@@ -41,28 +41,48 @@ class SlowTransferTest {
         assertThat(report.sourceReleaseMs().total().max()).isBetween(16_000.0, 25_000.0);
     }
 
-    @Test
-    void shedTakesOnlyTheStatesThatTheUplinkCarriesInTime() throws IOException {
-        Report report = simulateCity(20, """
+    @ParameterizedTest
+    @ValueSource(ints = {20, 40, 1000})
+    void shedTakesOnlyTheStatesThatTheUplinkCarriesInTime(int uplinkMbps) throws IOException {
+        Report report = simulateCity(uplinkMbps, """
                 {"at_ms": 0, "op": "shed", "site": "a", "task_count": %d}
                 """.formatted(TASK_COUNT));
 
-        assertThat(report.refusalsByReason()).isEqualTo(Map.of("preparation_too_slow", 22L));
+        // The link carries 18 in the 7.8 s that a shed allows for, less what measures it.
+        assertThat(report.refusalsByReason()).isEqualTo(Map.of("preparation_too_slow", 23L));
+        assertThat(report.serviceGapMs().total().max()).isLessThan(200);
         assertThat(report.forcedCutoverCount()).isZero();
         assertThat(report.sourceReleaseMs().total().max()).isLessThan(10_000);
     }
 
+    /** Its declared uplink predicts 8 ms, and it takes 17 s. */
+    @Test
+    void offloadWorksOnWhileItsStateTakesFarLongerThanAnyEstimate() throws IOException {
+        Report report = simulateCity(1000, 0.5, 1, """
+                {"at_ms": 0, "op": "offload", "task": "task-0", "site": "a"}
+                """);
+
+        assertThat(report.forcedCutoverCount()).isZero();
+        assertThat(report.serviceGapMs().total().max()).isLessThan(500);
+        assertThat(report.sourceReleaseMs().total().max()).isBetween(16_000.0, 25_000.0);
+    }
+
     private Report simulateCity(int uplinkMbps, String requests) throws IOException {
+        return simulateCity(uplinkMbps, 20, TASK_COUNT, requests);
+    }
+
+    private Report simulateCity(int uplinkMbps, double bandwidthMbps, int taskCount, String requests)
+            throws IOException {
         String city = """
                 {"sites": [
-                  {"id": "a", "uplink_mbps": %d, "bandwidth_mbps": 20,
+                  {"id": "a", "uplink_mbps": %d, "bandwidth_mbps": %s,
                    "machines": [{"count": 3, "accelerator_slots": 16, "memory_mib": 9000}]},
                   {"id": "b", "uplink_mbps": 1000, "machines": [{"count": 3, "accelerator_slots": 64, "memory_mib": 9000}]}],
                  "links": [{"from": "a", "to": "b", "rtt_ms": 10}]}
-                """.formatted(uplinkMbps);
-        return simulateScenario(directory, city, formatLines(TASK_COUNT, """
+                """.formatted(uplinkMbps, bandwidthMbps);
+        return simulateScenario(directory, city, formatLines(taskCount, """
                 {"op": "submit", "task": "task-%d", "site": "a", "kind": "camera", "model": "m", "accelerator_slots": 1, \
-                "memory_mib": 100, "uplink_mbps": 0, "latency_limit_ms": 150, "duration_s": 900, "state_bytes": 1048576, \
+                "memory_mib": 100, "uplink_mbps": 0, "latency_limit_ms": 900, "duration_s": 900, "state_bytes": 1048576, \
                 "changed_bytes_per_s": 2000}
                 """) + requests);
     }

@@ -25,16 +25,18 @@ import org.junit.jupiter.api.io.TempDir;
 class TimedBidTest {
     private static final String SITE = """
             {"id": "%s", "uplink_mbps": 1000, "machines": [
-              {"count": 3, "accelerator_slots": 64, "memory_mib": 90000, "prefill_tokens_per_s": 2000}]}""";
+              {"count": 3, "accelerator_slots": 64, "memory_mib": 90000, "prefill_tokens_per_s": %d}]}""";
     private static final String SHED = """
             {"at_ms": 0, "op": "shed", "site": "a", "task_count": %d}
             """;
+    private static final int TOKENS_PER_SECOND = 2000;
     private static final double MAX_GAP_MS = 100;
 
     @TempDir
     Path directory;
 
     private final StringBuilder workload = new StringBuilder();
+    private int winnerTokensPerSecond = TOKENS_PER_SECOND;
     private RunIndex run;
 
     @Test
@@ -91,8 +93,20 @@ class TimedBidTest {
 
         assertThat(listGapsMs()).hasSize(24).allMatch(gapMs -> gapMs < MAX_GAP_MS);
         assertThat(listMoveSeconds().getLast()).isBetween(17.0, 20.0);
-        assertThat(listOffloads().stream().filter(line -> line.answer().cutoverInS() > 9))
-                .hasSize(15);
+        assertThat(listOffloads()).allMatch(line -> line.answer().cutoverInS() > 599);
+    }
+
+    @Test
+    void offloadWorksOnWhileItsRestoreTakesFarLongerThanReported() throws IOException {
+        winnerTokensPerSecond = 300;
+        addChats("chat", 1, 4096);
+        addOffloads(1, 0);
+
+        simulateCity("b");
+
+        // The source has reported 2 s.
+        assertThat(listMoveSeconds().getFirst()).isBetween(13.0, 17.0);
+        assertThat(listGapsMs()).singleElement().matches(gapMs -> gapMs < MAX_GAP_MS);
     }
 
     @Test
@@ -142,10 +156,10 @@ class TimedBidTest {
 
     /** Each further site is 10 ms farther from site a. Also checks every promise. */
     private void simulateCity(String... otherSites) throws IOException {
-        StringBuilder sites = new StringBuilder(SITE.formatted("a"));
+        StringBuilder sites = new StringBuilder(SITE.formatted("a", TOKENS_PER_SECOND));
         StringBuilder links = new StringBuilder();
         for (int index = 0; index < otherSites.length; index++) {
-            sites.append(", ").append(SITE.formatted(otherSites[index]));
+            sites.append(", ").append(SITE.formatted(otherSites[index], winnerTokensPerSecond));
             links.append(index == 0 ? "" : ", ")
                     .append("{\"from\": \"a\", \"to\": \"%s\", \"rtt_ms\": %d}"
                             .formatted(otherSites[index], 10 * (index + 1)));

@@ -48,7 +48,7 @@ class StateCutoverTest {
         assertThat(Collections.max(gapsMillis)).isLessThan(maxGapMillis);
         assertThat(city.crossSiteBytes / stateBytes).isLessThan(1.3);
         // A window needs ten round trips to open.
-        assertThat(city.getMillis() - startMillis).isLessThan(1.3 * limitMillis + 15 * StoreCity.RTT_MILLIS);
+        assertThat(city.getMillis() - startMillis).isLessThan(1.3 * limitMillis + 15 * city.rttMillis);
     }
 
     @Test
@@ -87,6 +87,29 @@ class StateCutoverTest {
         city.runUntil(() -> !gapsMillis.isEmpty(), maxMillis);
 
         assertThat(city.maxQueueMillis).isLessThan(maxQueueMillis);
+    }
+
+    /** Without its stalls in its replies, the first of these takes 40 s. */
+    @ParameterizedTest
+    @CsvSource({"150, 0", "0, 0.75"})
+    void stalledWinnerDoesNotSlowTheOtherMovesOfItsSource(double maxStallMillis, double stolenShare) {
+        city.linkMbps = 6000;
+        city.rttMillis = 40;
+        List<TestExecution> tasks = startTasks(12, 4 * MIB, 1, 0.02);
+        StoreNode stalled = city.addNode("c", 0);
+        stalled.maxStallMillis = maxStallMillis;
+        stalled.stolenShare = stolenShare;
+
+        for (TestExecution task : tasks) {
+            StoreNode winner = tasks.indexOf(task) % 8 == 0 ? stalled : winners.getFirst();
+            winner.subscribe(task.key, task.node);
+            city.runUntil(() -> task.node.getStatus(task.key).copies().containsKey(winner.id), 1000);
+            task.node.store.startCutover(task.key, task);
+            loadUntilFinal(task, winner, new ArrayStateFile(), null);
+            city.advanceMillis(80);
+        }
+
+        city.runUntil(() -> gapsMillis.size() == tasks.size(), 3000);
     }
 
     @Test
@@ -154,8 +177,7 @@ class StateCutoverTest {
     private void startMove(TestExecution task) {
         StoreNode winner = winners.get(Math.floorMod(task.key.getTaskId().hashCode(), winners.size()));
         winner.subscribe(task.key, task.node);
-        city.events.schedule(
-                Timing.fromMillis(StoreCity.RTT_MILLIS), () -> task.node.store.startCutover(task.key, task));
+        city.events.schedule(Timing.fromMillis(city.rttMillis), () -> task.node.store.startCutover(task.key, task));
         loadUntilFinal(task, winner, new ArrayStateFile(), null);
     }
 

@@ -23,12 +23,14 @@ final class StoreCity {
     /** Stands for 1 MiB. */
     static final int MIB = 256 * CHUNK_BYTES;
 
-    static final double RTT_MILLIS = 12;
+    /** A narrower link is a congested one. */
+    static final int MIN_DECLARED_MBPS = 1000;
 
     final EventQueue events = new EventQueue();
     final SplittableRandom random;
     final Map<NodeId, StoreNode> nodes = new LinkedHashMap<>();
     double linkMbps = 1000;
+    double rttMillis = 12;
     /** Of each of loss, duplication and reordering. */
     double faultProbability;
 
@@ -96,7 +98,7 @@ final class StoreCity {
             freeNanosBySite.put(sender.site(), endNanos);
             maxQueueMillis = Math.max(maxQueueMillis, Timing.toMillis(startNanos - events.getNowNanos()));
             crossSiteBytes += bytes;
-            arrivalNanos = endNanos + Timing.fromMillis(RTT_MILLIS / 2);
+            arrivalNanos = endNanos + Timing.fromMillis(rttMillis / 2);
         }
         if (isCut.test(sender, receiver) || random.nextDouble() < faultProbability) {
             return;

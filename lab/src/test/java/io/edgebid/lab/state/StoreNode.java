@@ -30,6 +30,8 @@ import java.util.stream.Stream;
 
 /** One disk, and the successive processes that run a store on it. */
 final class StoreNode {
+    private static final double MEAN_STEAL_PERIOD_MILLIS = 60;
+
     final NodeId id;
     final Map<StateKey, StateStatus> statuses = new HashMap<>();
     MemoryDisk disk = new MemoryDisk();
@@ -37,6 +39,9 @@ final class StoreNode {
     double syncMillis = 2;
     /** Each wake-up waits for up to this long, as for a hypervisor, and so does the arrival time of a frame. */
     double maxStallMillis;
+
+    /** The machine is stalled for this share of the time, in periods of random length that no wake-up causes. */
+    double stolenShare;
 
     int syncCount;
     int writeCount;
@@ -64,6 +69,7 @@ final class StoreNode {
                 disk,
                 started::sendFrame);
         store.start(statuses::put);
+        store.setUplink(Math.max((long) city.linkMbps, StoreCity.MIN_DECLARED_MBPS));
         store.setLeader(new NodeId(id.site(), 0));
     }
 
@@ -148,6 +154,8 @@ final class StoreNode {
     private final class StoreProcess implements EventLoop {
         boolean alive = true;
         long stallEndNanos;
+        long stealStartNanos;
+        long stealEndNanos;
 
         @Override
         public long nanoTime() {
@@ -177,6 +185,13 @@ final class StoreNode {
             if (maxStallMillis > 0 && nanoTime() > stallEndNanos) {
                 stallEndNanos = nanoTime() + city.random.nextLong(Timing.fromMillis(maxStallMillis));
             }
+            while (stolenShare > 0 && stealEndNanos <= nanoTime()) {
+                stealStartNanos = stealEndNanos + drawDuration(1 - stolenShare);
+                stealEndNanos = stealStartNanos + drawDuration(stolenShare);
+            }
+            if (nanoTime() >= stealStartNanos) {
+                stallEndNanos = Math.max(stallEndNanos, stealEndNanos);
+            }
             if (nanoTime() < stallEndNanos) {
                 city.events.scheduleAt(stallEndNanos, () -> runTask(task));
                 return;
@@ -190,6 +205,10 @@ final class StoreNode {
                     throw e;
                 }
             }
+        }
+
+        private long drawDuration(double share) {
+            return Timing.fromMillis(share * MEAN_STEAL_PERIOD_MILLIS * city.random.nextExponential());
         }
 
         void sendFrame(NodeId receiver, Frame frame) {

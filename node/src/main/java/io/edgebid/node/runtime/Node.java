@@ -532,6 +532,7 @@ public final class Node implements NodeService, PausableNode, FrameReceiver {
     private void limitStateRate() {
         Integer rateMbps = getOwnSite().policy().checkpointRateMbps();
         if (stateService != null) {
+            stateService.setUplink(getOwnSite().uplinkMbps());
             stateService.setRateLimit(
                     rateMbps == null
                             ? Double.POSITIVE_INFINITY

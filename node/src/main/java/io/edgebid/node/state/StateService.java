@@ -11,6 +11,7 @@ import io.edgebid.core.proto.StateReference;
 import io.edgebid.core.proto.StateTransfer;
 import io.edgebid.core.proto.StateTurn;
 import io.edgebid.core.proto.StoredState;
+import io.edgebid.core.state.CongestionWindow;
 import io.edgebid.core.state.FetchRequest;
 import io.edgebid.core.state.SaveRequest;
 import io.edgebid.core.state.StateFile;
@@ -61,9 +62,6 @@ public final class StateService implements StateStore {
     /** Periodic copies leave together, and so share their wake-ups, packets and syncs (journal/state-store.md). */
     static final long ROUND_INTERVAL = Timing.fromMillis(1000);
 
-    /** A hypervisor's stalls delay the kernel too, so no timestamp shows them. They shrink no window under this: 2 ms at 2 Gbit/s. */
-    private static final int STALLED_WINDOW_BYTES = 512 << 10;
-
     private final Settings settings;
     private final EventLoop loop;
     private final Executor nodeLoop;
@@ -84,10 +82,15 @@ public final class StateService implements StateStore {
     /** The tasks that wait for a reply or a deadline, and so get every tick. The others get only the rounds. */
     private final Set<TaskStates> busyTasks = new LinkedHashSet<>();
 
+    /** A hypervisor's stalls delay the kernel too, so no timestamp shows them. They shrink no window under this. */
+    private long stalledWindowBytes;
+
     private boolean roundScheduled;
     private boolean tickScheduled;
     /** Used on the node's loop. */
     private long fetchCount;
+
+    private volatile long moveBytesPerSecond;
 
     /** {@code loop} is the store's, and {@code nodeLoop} runs the callbacks. */
     public StateService(Settings settings, EventLoop loop, Executor nodeLoop, Disk disk, FrameSender network) {
@@ -164,6 +167,11 @@ public final class StateService implements StateStore {
     }
 
     @Override
+    public long getMoveBytesPerSecond() {
+        return moveBytesPerSecond;
+    }
+
+    @Override
     public void sendPing(Runnable onReply) {
         loop.execute(() -> nodeLoop.execute(onReply));
     }
@@ -219,6 +227,13 @@ public final class StateService implements StateStore {
         loop.execute(() -> crossSiteScheduler.setRateLimit(rateMbps));
     }
 
+    /** Takes the site's declared uplink. A window that it drains within a background copy's delay harms no bid. */
+    public void setUplink(long uplinkMbps) {
+        // A megabit a second is a bit a microsecond.
+        loop.execute(
+                () -> stalledWindowBytes = uplinkMbps * Timing.toMicros(CongestionWindow.TARGET_DELAY / 2) / Byte.SIZE);
+    }
+
     /** Names the node of this site at which the stores take {@linkplain UplinkTurns turns}. */
     public void setLeader(NodeId leader) {
         loop.execute(() -> turns.setLeader(leader));
@@ -245,10 +260,15 @@ public final class StateService implements StateStore {
                         ? receiver.handleChunks(sender, transfer.getChunks())
                         : receiver.handleQuery(transfer.getQuery());
                 opened.sendTransfer(
-                        sender, transfer.toBuilder().setPosition(position).setWaitNanos(waitNanos));
+                        sender,
+                        transfer.toBuilder()
+                                .setPosition(position)
+                                .setWaitNanos(waitNanos)
+                                .setStallNanos(waits.getStallNanos()));
             }
             case POSITION -> {
                 long waitNanos = waits.measureWaitNanos(arrivalNanos) + Timing.subtractDrift(transfer.getWaitNanos());
+                getScheduler(sender).getWindow().toleratePeerStalls(sender, transfer.getStallNanos());
                 Upload answered = getScheduler(sender).handleReply(sender, transfer.getSentNanos(), waitNanos);
                 if (task != null) {
                     task.handlePosition(sender, transfer.getPosition(), transfer.getSentNanos(), answered);
@@ -381,12 +401,14 @@ public final class StateService implements StateStore {
         long dueNanos = loop.nanoTime() + delayNanos;
         loop.schedule(delayNanos, () -> {
             tickScheduled = false;
-            crossSiteScheduler.getWindow().tolerateStalls(waits.recordTimer(dueNanos), STALLED_WINDOW_BYTES);
+            waits.recordTimer(dueNanos);
+            crossSiteScheduler.getWindow().tolerateStalls(waits.getStallNanos(), stalledWindowBytes);
             List<TaskStates> due = List.copyOf(busyTasks);
             busyTasks.clear();
             due.forEach(TaskStates::tick);
             inSiteScheduler.tick();
             crossSiteScheduler.tick();
+            moveBytesPerSecond = crossSiteScheduler.measureMoveRate();
         });
     }
 

@@ -78,6 +78,10 @@ final class Target {
         return winner && (urgent || isFinal(task.findNewest()));
     }
 
+    boolean isWinner() {
+        return winner;
+    }
+
     boolean isSilent() {
         return scheduler.isSilent(node);
     }

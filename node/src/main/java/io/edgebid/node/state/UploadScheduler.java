@@ -86,6 +86,12 @@ final class UploadScheduler {
     /** By how much the moves have been ahead of the waiting periodic copies. */
     private long periodicCreditBytes;
 
+    /** What winners have acknowledged since {@code backlogNanos}. */
+    private long movedBytes;
+    /** The latest {@link #measureMoveRate}, if moves waited for the link then. */
+    private long backlogNanos = Timing.NEVER;
+
+    private long moveBytesPerSecond;
     private boolean runRequested;
     /** A task has stopped in this node's turn at the uplink, and its final state has not left yet. */
     private boolean turnUsed;
@@ -192,6 +198,9 @@ final class UploadScheduler {
             flight.upload().endFlight(flight.chunkIndexes(), lost);
             if (!lost) {
                 answered = flight.upload();
+                movedBytes += flight.target().isWinner()
+                        ? (long) flight.chunkIndexes().size() * ChunkFormat.NOMINAL_CHUNK_BYTES
+                        : 0;
             } else if (!flight.upload().hasEnded()) {
                 flight.target().review();
             }
@@ -209,6 +218,21 @@ final class UploadScheduler {
                         && peer.flights.stream()
                                 .allMatch(flight -> flight.upload().hasEnded()));
         requestRun();
+    }
+
+    /** Returns a moving average in bytes a second, or 0 unless moves have waited for the link since the previous call. */
+    long measureMoveRate() {
+        long nowNanos = loop.nanoTime();
+        boolean backlogged = entries.keySet().stream().anyMatch(Target::isWinner);
+        if (!backlogged || backlogNanos == Timing.NEVER) {
+            moveBytesPerSecond = 0;
+        } else {
+            long sample = 1 + (long) (movedBytes / Timing.toSeconds(Math.max(1, nowNanos - backlogNanos)));
+            moveBytesPerSecond = moveBytesPerSecond == 0 ? sample : (moveBytesPerSecond + sample) / 2;
+        }
+        movedBytes = 0;
+        backlogNanos = backlogged ? nowNanos : Timing.NEVER;
+        return moveBytesPerSecond;
     }
 
     void requestRun() {

@@ -24,13 +24,16 @@ final class WaitMeter {
         this.loop = loop;
     }
 
-    /** Takes a timer that is running. Returns by how much timers have been late: a peak that halves each second. */
-    long recordTimer(long dueNanos) {
+    /** Takes a timer that is running. */
+    void recordTimer(long dueNanos) {
         long nowNanos = loop.nanoTime();
-        long decayedNanos = (long) (stallNanos / Math.pow(2, Timing.toSeconds(nowNanos - timerNanos)));
+        stallNanos = Math.max(getStallNanos(), Math.min(nowNanos - dueNanos, Timing.REPLY_TIMEOUT));
         timerNanos = nowNanos;
-        stallNanos = Math.max(decayedNanos, Math.min(nowNanos - dueNanos, Timing.REPLY_TIMEOUT));
-        return stallNanos;
+    }
+
+    /** Returns by how much timers have been late: a peak that halves each second. */
+    long getStallNanos() {
+        return (long) (stallNanos / Math.pow(2, Timing.toSeconds(loop.nanoTime() - timerNanos)));
     }
 
     /** Called on the loop, for the frame that it is handling. */

@@ -108,6 +108,8 @@ final class FrameRules {
             entry("extension_nanos", new Range(0, Timing.RETENTION)),
             entry(".turn_timeout_nanos", new Range(0, Cutovers.MAX_PREPARATION, true)),
             entry("StateTransfer.wait_nanos", new Range(0, Timing.RETENTION)),
+            entry("StateTransfer.stall_nanos", new Range(0, Timing.REPLY_TIMEOUT, true)),
+            entry(".move_bytes_per_s", new Range(0, 1L << 40, true)),
             entry(".first_state_bytes", new Range(0, StateStore.MAX_STATE_BYTES, true)),
             entry(".age_nanos", new Range(0, Timing.RETENTION)),
             entry("BlobReference.size", new Range(0, Checkpoints.MAX_STATE_BYTES)),
