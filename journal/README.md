@@ -119,6 +119,7 @@ Benchmarks are named after their [shapes](../docs/scenarios.md#generating). `pla
 - [One reconciler for each task](reconciler.md)
 - [Rolling out a new version](rollouts.md)
 - [A server's JVM](server-jvm.md)
+- [The default compiler](default-compiler.md)
 - [An origin's event loop](origin-loop.md)
 - [The threads on a request's path](thread-handoffs.md)
 - [Thousands of moves at once from one origin](dense-bursts.md)

@@ -32,8 +32,6 @@ final class SystemdUnit {
                 ExecStartPre=+/bin/sh -ec 'umask 022; mkdir -p %4$s; chmod 0700 %4$s; chown %5$s %4$s'
                 # CUDA creates its device files through a setuid program, which a task cannot use.
                 ExecStartPre=-+/bin/sh -c 'if command -v nvidia-smi; then timeout 60 nvidia-smi -L; nvidia-modprobe -u -c 0; fi'
-                # Takes a few minutes once for each release and JDK. Without its cache the node runs, but more slowly.
-                ExecStartPre=-+%2$s/bin/edgebid tune
                 ExecStart=%2$s/bin/edgebid node --config %3$s
                 # Readiness needs the site's quorum, so it can take as long as an outage of the other machines.
                 TimeoutStartSec=infinity

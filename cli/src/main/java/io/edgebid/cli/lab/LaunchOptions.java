@@ -30,7 +30,7 @@ final class LaunchOptions {
             names = "--aot-cache",
             paramLabel = "MODE",
             description =
-                    "on builds a JDK AOT cache if there is none; auto, the default, builds one only for a large city or the production profile; off uses none.")
+                    "on builds a JDK AOT cache if there is none; auto, the default, builds one only for a large city with the compact profile; off uses none. With a cache, the production profile is that of a node after 'edgebid tune'.")
     AotCache.Mode aotCacheMode = AotCache.Mode.AUTO;
 
     ClusterLauncher createLauncher(OutputOptions output) {

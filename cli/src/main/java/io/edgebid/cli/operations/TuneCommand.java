@@ -16,8 +16,9 @@ import picocli.CommandLine.Mixin;
 /** bin/edgebid names the cache's file, since it must find it again without starting a JVM. */
 @Command(
         name = "tune",
-        description = "Builds the AOT cache from which this host's node compiles its hot code as it starts."
-                + " Takes a few minutes, once for each release and JDK.",
+        description =
+                "Builds an AOT cache, with which this host's node is faster under heavy load but slower to restart."
+                        + " Optional. Takes a few minutes, once for each release and JDK.",
         footer = "%nExample:%n  edgebid tune")
 public final class TuneCommand implements Callable<Integer> {
     @Mixin

@@ -71,16 +71,17 @@ public record AotCache(
                 .toList();
         NodeJvm uncachedJvm =
                 NodeJvm.create(profile, /* cached= */ false, classPath).withOptions(options);
+        // An installed node has a cache only on request.
+        boolean enabled = mode == Mode.ON || (mode == Mode.AUTO && profile == JvmProfile.COMPACT);
         // The JDK caches classes from jars only.
-        if (mode == Mode.OFF || !classPath.stream().allMatch(Files::isRegularFile)) {
+        if (!enabled || !classPath.stream().allMatch(Files::isRegularFile)) {
             return uncachedJvm;
         }
         NodeJvm jvm = NodeJvm.create(profile, /* cached= */ true, classPath).withOptions(options);
         Path jarDirectory = classPath.getFirst().resolveSibling("");
         Path buildDirectory = jarDirectory.resolve("aot", computeDigest(describeBuild(classPath, jarDirectory)));
         Path cacheFile = buildDirectory.resolve(computeDigest(jvm.listOptions()) + ".aot");
-        boolean worthBuilding =
-                mode == Mode.ON || profile == JvmProfile.PRODUCTION || processCount >= MIN_AUTO_PROCESS_COUNT;
+        boolean worthBuilding = mode == Mode.ON || processCount >= MIN_AUTO_PROCESS_COUNT;
         if (!Files.exists(cacheFile) && worthBuilding && Files.isWritable(jarDirectory)) {
             FileTrees.deleteSiblings(Files.createDirectories(buildDirectory));
             progress.accept("building the AOT cache from a training run (once per build)");
