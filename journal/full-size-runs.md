@@ -282,3 +282,8 @@ One run each of 0ec5e61a with G1 and C1, on two sets of hosts (A and B), with 1.
 - With a polling thread, leaders waited for a core on hosts that had idle ones. We suspect that the scheduler does not pull work to a core that runs it. The kernel's own polling (`guest_halt_poll_ns`, which these guests set to 0) has no such cost.
 - Two cores are too few for a leader's own threads, so later runs give the voters a priority instead (`tools/measure/tune-virtual-host`).
 - The cost of this layout is that a slow host slows all voters of its site, so a handover of the leadership cannot help.
+
+## Question for several hosts: `metro` in that layout
+
+What remains of `metro`'s wait and gap when each site's voters share a host and idle cores poll? The slice had no origin above 240 requests a second, 16 peers instead of 119, and too few hosts to meet a slow one.
+Beside it, the slice of the busiest origin runs on 15 hosts with C1, and on 15 with C2 and its cache, to choose the JVM for the last runs.
