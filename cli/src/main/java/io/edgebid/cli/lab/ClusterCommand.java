@@ -1,5 +1,7 @@
 package io.edgebid.cli.lab;
 
+import static java.util.Objects.requireNonNullElse;
+
 import io.edgebid.cli.output.OutputOptions;
 import io.edgebid.lab.cluster.ClusterDirectory;
 import io.edgebid.lab.cluster.ClusterManifest;
@@ -112,9 +114,13 @@ public final class ClusterCommand {
                             description = "Default: ${DEFAULT-VALUE}.")
                     int lastPort,
             @Option(
-                            names = "--group-voters",
-                            description = "Put each site's voters on one host, instead of different ones.")
-                    boolean groupsVoters,
+                            names = "--worker-hosts",
+                            split = ",",
+                            paramLabel = "HOST",
+                            description =
+                                    "The hosts of the machines that do not vote. With it, each site's voters share one of --hosts, in the city's order.")
+                    @Nullable
+                    List<String> workerHosts,
             @Option(
                             names = "--network-rtt-ms",
                             defaultValue = "0",
@@ -125,7 +131,7 @@ public final class ClusterCommand {
             @Mixin ClusterOptions clusterOptions,
             @Mixin OutputOptions outputOptions)
             throws IOException {
-        new HostLayout(hosts, listenHost, firstPort, lastPort, groupsVoters, networkRttMs)
+        new HostLayout(hosts, listenHost, firstPort, lastPort, requireNonNullElse(workerHosts, List.of()), networkRttMs)
                 .writeDirectories(clusterOptions.createSpec(City.read(cityFile)), directory);
         outputOptions.printResult(
                 describeDirectory(directory),

@@ -27,8 +27,9 @@ import org.jspecify.annotations.Nullable;
  *
  * @param hosts the names or addresses at which the hosts reach each other
  * @param listenHost the address that nodes listen on; null for their host's
- * @param groupsVoters a site's voters share a host instead. If the hosts' network is slower than a site's switch, that
- *     takes it out of every commit. It is off by default, since the site then fails with that host (journal/full-size-runs.md)
+ * @param workerHosts if there are any, a site's voters share one of {@code hosts} instead, and its other nodes go to these. Where
+ *     the hosts' network is slower than a site's switch, that takes it out of every commit. There are none by default, since
+ *     the site then fails with one host (journal/full-size-runs.md)
  * @param networkRttMs the least round trip between two hosts, which is subtracted from the delay injected between them
  */
 public record HostLayout(
@@ -36,20 +37,21 @@ public record HostLayout(
         @Nullable String listenHost,
         int firstPort,
         int lastPort,
-        boolean groupsVoters,
+        List<String> workerHosts,
         double networkRttMs) {
 
     public HostLayout(List<String> hosts, @Nullable String listenHost, int firstPort, int lastPort) {
-        this(hosts, listenHost, firstPort, lastPort, /* groupsVoters= */ false, 0);
+        this(hosts, listenHost, firstPort, lastPort, List.of(), 0);
     }
 
     public HostLayout {
         hosts = List.copyOf(hosts);
+        workerHosts = List.copyOf(workerHosts);
         if (hosts.size() < Site.MIN_VOTER_COUNT || Set.copyOf(hosts).size() != hosts.size()) {
             throw new IllegalArgumentException(
                     "hosts must be at least " + Site.MIN_VOTER_COUNT + " distinct names, got " + hosts);
         }
-        Stream.concat(hosts.stream(), Stream.ofNullable(listenHost))
+        Stream.concat(Stream.concat(hosts.stream(), workerHosts.stream()), Stream.ofNullable(listenHost))
                 .forEach(host -> NodeAddress.checkHost("a host", host));
         ApiLimits.checkRange("the first port", firstPort, 1, NodeAddress.MAX_PORT);
         ApiLimits.checkRange("the last port", lastPort, firstPort, NodeAddress.MAX_PORT);
@@ -93,23 +95,24 @@ public record HostLayout(
 
     private Map<String, List<NodeId>> assignNodes(Directory directory) {
         Map<String, List<NodeId>> nodesByHost = new HashMap<>();
-        if (groupsVoters) {
+        if (!workerHosts.isEmpty()) {
             List<List<NodeId>> voterGroups = directory.getSites().stream()
                     .map(site -> GroupSize.listFirstVoters(site).stream()
                             .map(index -> new NodeId(site.id(), index))
                             .toList())
                     .toList();
-            assignRoundRobin(voterGroups, nodesByHost);
+            assignRoundRobin(voterGroups, hosts, nodesByHost);
             List<NodeId> workers = new ArrayList<>(directory.listNodes());
             voterGroups.forEach(workers::removeAll);
-            assignRoundRobin(workers.stream().map(List::of).toList(), nodesByHost);
+            assignRoundRobin(workers.stream().map(List::of).toList(), workerHosts, nodesByHost);
         } else {
-            assignRoundRobin(orderNodes(directory).stream().map(List::of).toList(), nodesByHost);
+            assignRoundRobin(orderNodes(directory).stream().map(List::of).toList(), hosts, nodesByHost);
         }
         return nodesByHost;
     }
 
-    private void assignRoundRobin(List<List<NodeId>> groups, Map<String, List<NodeId>> nodesByHost) {
+    private static void assignRoundRobin(
+            List<List<NodeId>> groups, List<String> hosts, Map<String, List<NodeId>> nodesByHost) {
         for (int index = 0; index < groups.size(); index++) {
             nodesByHost
                     .computeIfAbsent(hosts.get(index % hosts.size()), _ -> new ArrayList<>())

@@ -136,7 +136,7 @@ class ClusterSetupTest {
     @Test
     void groupsEachSitesVotersAndSpreadsItsOtherMachines() throws IOException {
         ClusterSpec spec = createSpec(HOSTS.size(), 10);
-        new HostLayout(HOSTS, null, 10_000, 10_019, /* groupsVoters= */ true, 0).writeDirectories(spec, directory);
+        new HostLayout(HOSTS, null, 10_000, 10_027, HOSTS.subList(2, 4), 0).writeDirectories(spec, directory);
 
         ClusterManifest manifest = ClusterManifest.read(directory);
         assertThat(manifest.nodes()).extracting(ClusterManifest.Node::apiUrl).doesNotHaveDuplicates();
@@ -146,14 +146,14 @@ class ClusterSetupTest {
             assertThat(GroupSize.listFirstVoters(site))
                     .extracting(index -> urls.get(index).getHost())
                     .containsOnly(HOSTS.get(siteIndex));
-            assertThat(urls).extracting(URI::getHost).containsAll(HOSTS);
+            assertThat(urls).extracting(URI::getHost).containsOnly(HOSTS.get(siteIndex), HOSTS.get(2), HOSTS.get(3));
         }
     }
 
     @Test
     void rejectsAnInvalidHostLayout() {
         assertThatIllegalArgumentException()
-                .isThrownBy(() -> new HostLayout(HOSTS, null, 1, 9, /* groupsVoters= */ false, -1))
+                .isThrownBy(() -> new HostLayout(HOSTS, null, 1, 9, List.of(), -1))
                 .withMessageContaining("round trip must be at least 0 ms");
         assertThatIllegalArgumentException()
                 .isThrownBy(
