@@ -27,6 +27,7 @@ Half a second after a failover they started 1,332 and 988 of 1,500, and we did n
 
 **C1 is the default**: the unit no longer runs `tune`. C2 did not win the first burst, which is the one that a city is built for, and it doubles the time for which a restart leaves a site without a voter.
 In a rolling upgrade, each machine was also down for the training run.
+The large, pre-touched young generation applies to both, as measured. At full size, the voters of a saturated origin without it paused for 50 to 180 ms when their heaps first grew.
 
 `tune` stays as an option, since C2 wins about a quarter under sustained or repeated load at one origin. The laboratory's production profile follows: it has a cache only with `--aot-cache on`.
 
