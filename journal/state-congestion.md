@@ -90,9 +90,35 @@ At full size, states of 1.4 to 15 MB left slow machines at one frame in each rou
 
 - **We took the first two rows for the whole fix.** The next full-size run lost up to 60% of some hosts to their hypervisor, and 167 offloads took 9 to 43 s, one with 2.2 MB in 30 s. The third row has not run at that size.
 - The round trips within the site would have been free evidence of a slow machine. They end before its next stall, so they would miss most of them (argued only).
-- A window for each path was not built: a slow peer's waits no longer count. A peer that its hypervisor stalls still shrinks the window for all, since its replies do not state its stalls.
-- An offload's deadline now also holds for a window of one frame, since no revision may extend it. A state of 15 MiB names about 80 s at a round trip of 12 ms, which costs nothing unless it is needed.
+- A window for each path was not built: a slow peer's waits no longer count, and neither do [its stalls](#a-stalled-winner).
+- An offload's deadline then also held for a window of one frame. That [was not enough either](timed-bids.md#no-estimate-bounds-a-transfer).
 - Link emulation on one host counted a frame's delay from its send, which hid a real queue. The state store's connections now use the kernel's arrival time there too.
+
+## A stalled winner
+
+In the last full-size run, the three gaps of tasks that were stopped at their deadline (3.9, 4.2 and 26 s) all had a winner on the host that lost 75% to its hypervisor.
+Their states had 0.7 to 1.7 MB. Other machines sent about 1 MB/s over uplinks of 3 to 8 Gbit/s, and released their sources after 10 to 19 s.
+The run's 41 late starts were no matter of states: all were at winners whose leader changed.
+
+On virtual time, one machine moves 12 states of 4 MiB to 8 winners, one every 100 ms, over 6 Gbit/s and 40 ms. Without stalls that ends after 1.3 s.
+A stolen machine stops for random periods of a cycle of 60 ms. The figures are the end in seconds, as the median and the worst of 20 seeds.
+The last column is the queue's p99 in ms with 150 states over 100 Mbit/s, where every machine loses 25%.
+
+| | One winner waits up to 150 ms at each wake-up | One winner loses 75% | All lose 25% | The source loses 50% | Queue |
+|---|---|---|---|---|---|
+| Before | 41; 64 | 7.0; 11.2 | 3.0; 5.9 | 4.3; 8.0 | 70 |
+| Replies state their machine's stalls, and no stall counts toward a new path's base | 2.2; 4.6 | 2.3; 5.4 | 2.1; 3.8 | 3.3; 4.9 | 115 |
+| And frames to a stalled peer count only against that peer | 1.9; 3.9 | 2.1; 4.9 | 2.2; 3.2 | 3.3; 4.9 | 145 |
+| And a stalled window doubles while the queue is empty | 1.9; 3.9 | 2.0; 3.7 | 2.1; 4.0 | 3.1; 5.0 | 179 |
+| **The second row, with stalls tolerated up to 5 ms of the declared uplink** instead of 512 KiB | 1.5; 5.3 | 1.5; 3.6 | 1.4; 1.9 | 1.4; 2.1 | 25 |
+
+Without stalls, the chosen row changes no figure. Its cost is on a link that has far less than it declares and whose machines all stall: 20 of 1,000 Mbit/s had a queue of about 250 ms with the second row, against 112.
+
+- **We first tried to tell stalls from a queue by the delays alone.** Doubling whenever the queue is empty, and shrinking only after 200 ms without an empty queue, cut 9 to 15 s to 1.4 to 5.4.
+  But on a link that is really full and empties between turns, the longest gap of states that change wholly grew from 0.4 s to 0.6 to 1.4.
+- **A new path's base round trip** is its first sample less the queue that the other paths see. A stall in that estimate made the base too short, which looks like a queue that never drains.
+  Taking the least delay of the last 200 ms instead tripled the queue on a clean narrow link, from 13 to 37 ms.
+- None of this has run on starved hosts at full size.
 
 ## The first second of a burst
 

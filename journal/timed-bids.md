@@ -72,10 +72,39 @@ A shed is decided by that estimate. A deadline needs a bound instead, since no m
 Our first bound was 64 times the bytes ahead. In `SlowTransferTest`, 40 states of 1 MiB leave through 20 of a declared 1,000 Mbit/s, and it forced 12 of them, with gaps of up to 6 s:
 the stores do not send in the order of the awards, so one of the first can be last. The bound now counts every move in negotiation too, and none is forced.
 
+## No estimate bounds a transfer
+
+The next bound added one frame for each round trip. At full size, three states of 0.7 to 1.7 MB still missed it, on a stalled winner, and their tasks ran nowhere for up to 26 s.
+Twice a reported prefill failed likewise, with a pause of 16 s. In both cases the stop shortened nothing: the task waited for the same bytes or tokens, only without results.
+
+| Option | Verdict |
+|---|---|
+| A larger factor | Argued only. The third, and a slower machine beats it |
+| Extend the deadline while the transfer progresses | Argued only. The first answer would no longer name it |
+| **600 s for an offload or a watermark whose state travels, or whose restores take over 0.4 s** | Chosen. It deletes two bounds. A winner that fails, is silent or passes `startup_timeout_s` is still replaced |
+
+The price: for those moves, the checker's `source_release_late` now holds at 600 s, so only the report's `source_release_ms` shows a slow release. A caller that needs the room sets `max_preparation_s`, or sheds.
+In the simulator, 1 MiB over 0.5 of a declared 1,000 Mbit/s, and a prefill of 2 s that takes 14, now both move unforced.
+
+## A shed measures its uplink
+
+A shed must release its sources within 10 s, so it has to know the rate before it answers. Nothing crosses the uplink before its own states do.
+So it places at once only the first state, and as many as would leave in time at 1/64 of the declared uplink. The other winners keep their holds.
+A store whose moves wait for the link reports their rate with each tick. Further states are placed as soon as they fit half of the site's sum, and after 0.9 s the rest are judged by the whole sum,
+or by the declared uplink if nothing waits for the link.
+
+| Option | Verdict |
+|---|---|
+| A train of probe packets | Argued only. A shaper's burst passes it at the line's rate |
+| Count the preparations that have ended | Argued only. Over 20 Mbit/s, three machines finish their first MiB after 1.3 s |
+| Wait before the negotiation, without holds | Argued only. A bid then has 0.3 s |
+
+In `SlowTransferTest`, 40 states of 1 MiB are shed over 20 Mbit/s that is declared as 20, 40 or 1,000. Each places 17, none forced, with gaps of 23 ms, and releases the last source after 7.6 s.
+The answer takes 0.96 s. With a true declaration, 18 were placed before.
+
 ## What is open
 
-- **A shed trusts the declared uplink.** On a link that has much less, it is forced at 9 s. A store knows the real rate only while it fills the link, and an origin's own tasks send nothing over it before the shed.
-  A report to the leader would help only a second shed.
+- **A shed judges its first state by the declared uplink**, and forces a winner that misses its bid. It cannot both release its source in 10 s and wait.
 - **A refused task of a shed is not replaced.** The plan ranks the quickest first, so a replacement would cost more and meet the same queues. Only another model's task could gain.
 - **A move for latency is forced at 9 s.** Its task's results are already too late, and waiting would need a new exception in the checker.
 - A submission's context is in its opaque parameters, so its prefill takes no turn and is in no bid.

@@ -14,21 +14,28 @@ final class WaitMeter {
     /** A shorter delay is not worth a system call. */
     private static final long RESOLUTION = Timing.TIMER_RESOLUTION / 4;
 
+    /** A thread that computes for more of the time moves tens of megabytes a second, so no small window limits it. */
+    private static final double MAX_IDLE_SHARE = 0.25;
+
     private final EventLoop loop;
     private final NavigableMap<Long, Long> processorNanosByTime = new TreeMap<>();
 
     private long stallNanos;
     private long timerNanos;
+    private long timerProcessorNanos;
 
     WaitMeter(EventLoop loop) {
         this.loop = loop;
     }
 
-    /** Takes a timer that is running. */
+    /** Takes a timer that is running. A busy thread's timers are late because of its own queue, which is no stall. */
     void recordTimer(long dueNanos) {
         long nowNanos = loop.nanoTime();
-        stallNanos = Math.max(getStallNanos(), Math.min(nowNanos - dueNanos, Timing.REPLY_TIMEOUT));
+        long processorNanos = loop.getProcessorNanos();
+        boolean busy = processorNanos - timerProcessorNanos > MAX_IDLE_SHARE * (nowNanos - timerNanos);
+        stallNanos = busy ? 0 : Math.max(getStallNanos(), Math.min(nowNanos - dueNanos, Timing.REPLY_TIMEOUT));
         timerNanos = nowNanos;
+        timerProcessorNanos = processorNanos;
     }
 
     /** Returns by how much timers have been late: a peak that halves each second. */
