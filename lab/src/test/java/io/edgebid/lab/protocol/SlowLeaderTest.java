@@ -88,6 +88,24 @@ class SlowLeaderTest extends AbstractProtocolTest {
         assertThat(listLeaders(70_000)).containsExactly(leader);
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {0, 130, 260, 390})
+    void staysIfEveryVoterBecomesSlowBetweenTwoHeartbeats(int delayMillis) {
+        city.advanceMillis(delayMillis);
+        slowDown(0.1, city.listNodes(ORIGIN));
+
+        assertThat(listLeaders(2000)).containsExactly(leader);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 130, 260, 390})
+    void handsOverWithoutWaitingForAHeartbeat(int delayMillis) {
+        city.advanceMillis(delayMillis);
+        slowDown(0.1, List.of(leader));
+
+        assertThat(listLeaders(650)).hasSize(2);
+    }
+
     @Test
     void staysThroughOccasionalPauses() {
         for (int pauseCount = 0; pauseCount < 100; pauseCount++) {

@@ -91,6 +91,7 @@ public final class Node implements NodeService, PausableNode, FrameReceiver {
 
     private @Nullable LeaderRuntime leadership;
     private MoveDurationListener moveDurationListener = MoveDurationListener.NONE;
+    private double reportedWaitRatio;
     private long failedTermCount;
     private boolean forwarderTickScheduled;
     private boolean blobsCopied;
@@ -348,7 +349,7 @@ public final class Node implements NodeService, PausableNode, FrameReceiver {
 
     private void handleWorkerReport(int node, WorkerReport report) {
         if (node != settings.id().index()) {
-            slowLeaderMonitor.recordReport(node, report, processorMeter.getSustainedWaitRatio(), loop.nanoTime());
+            slowLeaderMonitor.recordReport(node, report, loop.nanoTime());
         }
         submitInput(Lane.WORKER, controller -> controller.handleWorkerReport(node, report, loop.nanoTime()));
     }
@@ -562,7 +563,13 @@ public final class Node implements NodeService, PausableNode, FrameReceiver {
 
     private void checkProcessor(ProcessorMeter.Sample sample) {
         if (leadership != null) {
-            slowLeaderMonitor.selectSuccessor(sample, voters, loop.nanoTime()).ifPresent(log::transferLeadership);
+            slowLeaderMonitor
+                    .selectSuccessor(sample, processorMeter.getSustainedWaitRatio(), voters, loop.nanoTime())
+                    .ifPresent(log::transferLeadership);
+        } else if (log.isVoter()
+                && SlowLeaderMonitor.isReportOutdated(
+                        reportedWaitRatio, processorMeter.getReport().getWaitRatio())) {
+            worker.sendHeartbeat(loop.nanoTime());
         }
     }
 
@@ -600,6 +607,7 @@ public final class Node implements NodeService, PausableNode, FrameReceiver {
     }
 
     private void sendWorkerReport(WorkerReport report) {
+        reportedWaitRatio = processorMeter.getReport().getWaitRatio();
         sendToLeader(Frame.newBuilder().setWorkerReport(report.toBuilder().setProcessor(processorMeter.getReport())));
     }
 

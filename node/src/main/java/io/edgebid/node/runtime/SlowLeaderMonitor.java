@@ -44,9 +44,6 @@ final class SlowLeaderMonitor {
     private static final class Follower {
         long reportNanos;
         double waitRatio;
-        /** Than this leader at the time of the report. A later ratio would not show whether a common cause affects both. */
-        boolean faster;
-
         double savedNanos;
     }
 
@@ -55,12 +52,14 @@ final class SlowLeaderMonitor {
     /** Of the time, as a moving average. */
     private double workShare;
 
+    private boolean previousSampleWaited;
+
     void recordLeaderChange(long nowNanos) {
         followersByNode.clear();
         changeNanos = nowNanos;
     }
 
-    void recordReport(int node, WorkerReport report, double ownWaitRatio, long nowNanos) {
+    void recordReport(int node, WorkerReport report, long nowNanos) {
         if (!report.hasProcessor() || report.getDiskSlow() || report.getEvacuating() || report.getShuttingDown()) {
             followersByNode.remove(node);
             return;
@@ -68,14 +67,16 @@ final class SlowLeaderMonitor {
         Follower follower = followersByNode.computeIfAbsent(node, _ -> new Follower());
         follower.reportNanos = nowNanos;
         follower.waitRatio = report.getProcessor().getWaitRatio();
-        follower.faster = computeMaxWaitRatio(follower) < Math.min(ownWaitRatio, MAX_WAIT_RATIO);
     }
 
     /** Takes a sample of this leader, and returns the one of {@code voters} to which it should now hand over. */
-    OptionalInt selectSuccessor(Sample sample, List<Integer> voters, long nowNanos) {
+    OptionalInt selectSuccessor(Sample sample, double ownWaitRatio, List<Integer> voters, long nowNanos) {
         workShare = (workShare + (double) sample.workNanos() / sample.elapsedNanos()) / 2;
         double costNanos = (IDLE_TRANSFER_COST + workShare * REPEATED_WORK_DURATION)
                 * (nowNanos - changeNanos < PROBATION_DURATION ? PROBATION_COST_FACTOR : 1);
+        // An isolated pause, such as a collection, would follow the leadership.
+        long waitNanos = previousSampleWaited ? sample.waitNanos() : 0;
+        previousSampleWaited = sample.waitNanos() > NEGLIGIBLE_SHARE * sample.elapsedNanos();
         boolean due = false;
         int bestNode = -1;
         double bestRatio = MAX_WAIT_RATIO;
@@ -84,11 +85,11 @@ final class SlowLeaderMonitor {
             if (follower == null) {
                 continue;
             }
-            double savedNanos = sample.waitNanos()
-                    - computeMaxWaitRatio(follower) * sample.workNanos()
+            double savedNanos = waitNanos
+                    - computeMaxWaitRatio(follower.waitRatio) * sample.workNanos()
                     - NEGLIGIBLE_SHARE * Math.min(sample.elapsedNanos(), Timing.WORKER_HEARTBEAT_INTERVAL);
             follower.savedNanos = Math.clamp(follower.savedNanos + savedNanos, 0.0, costNanos);
-            if (follower.faster
+            if (computeMaxWaitRatio(follower.waitRatio) < Math.min(ownWaitRatio, MAX_WAIT_RATIO)
                     && nowNanos - follower.reportNanos < Timing.WORKER_HEARTBEAT_INTERVAL + Timing.REPLY_TIMEOUT) {
                 due |= follower.savedNanos >= costNanos;
                 if (follower.waitRatio < bestRatio) {
@@ -109,8 +110,16 @@ final class SlowLeaderMonitor {
         return OptionalInt.of(bestNode);
     }
 
-    /** Returns the highest wait ratio that {@code follower} is expected to have as the leader. */
-    private static double computeMaxWaitRatio(Follower follower) {
-        return MIN_GAIN_FACTOR * Math.max(follower.waitRatio, MIN_WAIT_RATIO);
+    /**
+     * Returns whether a follower must report at once. Its leader acts sooner than the next heartbeat would show that a common
+     * cause slows both.
+     */
+    static boolean isReportOutdated(double reportedRatio, double currentRatio) {
+        return reportedRatio < MAX_WAIT_RATIO && currentRatio > computeMaxWaitRatio(reportedRatio);
+    }
+
+    /** Returns the highest wait ratio that a follower is expected to have as the leader. */
+    private static double computeMaxWaitRatio(double waitRatio) {
+        return MIN_GAIN_FACTOR * Math.max(waitRatio, MIN_WAIT_RATIO);
     }
 }

@@ -52,12 +52,12 @@ class SlowLeaderMonitorTest {
     }
 
     @Test
-    void skipsANodeWhoseReportPrecedesTheWaits() {
-        monitor.recordReport(1, createReport(0).build(), /* ownWaitRatio= */ 0, 0);
+    void skipsANodeThatHasStoppedReporting() {
+        monitor.recordReport(1, createReport(0).build(), 0);
 
-        for (int index = 0; index < 6; index++) {
+        for (int index = 10; index < 100; index++) {
             assertThat(monitor.selectSuccessor(
-                            createSample(1, 99), List.of(1), Timing.fromMillis(index * SAMPLE_MILLIS)))
+                            createSample(1, 99), 99, List.of(1), Timing.fromMillis(index * SAMPLE_MILLIS)))
                     .isEmpty();
         }
     }
@@ -89,9 +89,9 @@ class SlowLeaderMonitorTest {
             elapsedMillis += SAMPLE_MILLIS;
             long nowNanos = Timing.fromMillis(elapsedMillis);
             for (int node = 1; node <= 3; node++) {
-                monitor.recordReport(node, reportByNode.apply(node), sample.getWaitRatio(), nowNanos);
+                monitor.recordReport(node, reportByNode.apply(node), nowNanos);
             }
-            successor = monitor.selectSuccessor(sample, List.of(0, 1, 2), nowNanos);
+            successor = monitor.selectSuccessor(sample, sample.getWaitRatio(), List.of(0, 1, 2), nowNanos);
         }
         return successor;
     }
