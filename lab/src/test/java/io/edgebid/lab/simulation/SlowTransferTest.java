@@ -58,7 +58,7 @@ class SlowTransferTest {
     /** Its declared uplink predicts 8 ms, and it takes 17 s. */
     @Test
     void offloadWorksOnWhileItsStateTakesFarLongerThanAnyEstimate() throws IOException {
-        Report report = simulateCity(1000, 0.5, 1, """
+        Report report = simulateCity(1000, 0.5, 1, 900, """
                 {"at_ms": 0, "op": "offload", "task": "task-0", "site": "a"}
                 """);
 
@@ -68,10 +68,10 @@ class SlowTransferTest {
     }
 
     private Report simulateCity(int uplinkMbps, String requests) throws IOException {
-        return simulateCity(uplinkMbps, 20, TASK_COUNT, requests);
+        return simulateCity(uplinkMbps, 20, TASK_COUNT, 150, requests);
     }
 
-    private Report simulateCity(int uplinkMbps, double bandwidthMbps, int taskCount, String requests)
+    private Report simulateCity(int uplinkMbps, double bandwidthMbps, int taskCount, int latencyLimitMs, String requests)
             throws IOException {
         String city = """
                 {"sites": [
@@ -81,10 +81,10 @@ class SlowTransferTest {
                  "links": [{"from": "a", "to": "b", "rtt_ms": 10}]}
                 """.formatted(uplinkMbps, bandwidthMbps);
         return simulateScenario(directory, city, formatLines(taskCount, """
-                {"op": "submit", "task": "task-%d", "site": "a", "kind": "camera", "model": "m", "accelerator_slots": 1, \
-                "memory_mib": 100, "uplink_mbps": 0, "latency_limit_ms": 900, "duration_s": 900, "state_bytes": 1048576, \
+                {"op": "submit", "task": "task-%%d", "site": "a", "kind": "camera", "model": "m", "accelerator_slots": 1, \
+                "memory_mib": 100, "uplink_mbps": 0, "latency_limit_ms": %d, "duration_s": 900, "state_bytes": 1048576, \
                 "changed_bytes_per_s": 2000}
-                """) + requests);
+                """.formatted(latencyLimitMs)) + requests);
     }
 
     /** Also checks every promise. */
