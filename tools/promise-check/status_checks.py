@@ -102,7 +102,7 @@ def check_reachability(checker, call, view):
                         and since_us <= call["answered_us"], "status.needless_unreachable", call["sent_us"], view)
     if view["state"] == "running" and host != origin:
         for fault in checker.record.find_faults(call["sent_us"], call["answered_us"]):
-            if "in_force_us" not in fault:
+            if fault["intermittent"] or "in_force_us" not in fault:
                 continue  # It is intermittent, or shorter than a second.
             is_cut = (checker.record.separates_sites(fault, origin, host)
                       or (fault["site"], fault["target"]) == (host, "all") and fault["action"] != "terminate")

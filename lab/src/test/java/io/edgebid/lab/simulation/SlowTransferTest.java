@@ -71,7 +71,8 @@ class SlowTransferTest {
         return simulateCity(uplinkMbps, 20, TASK_COUNT, 150, requests);
     }
 
-    private Report simulateCity(int uplinkMbps, double bandwidthMbps, int taskCount, int latencyLimitMs, String requests)
+    private Report simulateCity(
+            int uplinkMbps, double bandwidthMbps, int taskCount, int latencyLimitMs, String requests)
             throws IOException {
         String city = """
                 {"sites": [
