@@ -57,6 +57,12 @@ It now ages there too. `returning_origin` pauses real nodes under updates withou
 
 **The state of 10.8 s** had its only copy outside the origin at the witness that died. A task at its origin now has copies at two witnesses, and `checkpoint_error` covers both.
 
+**A cancel lost the answer** (seed 1000007563). A successor cancelled a task before its winner's listing counted, and then did not reopen the listed request, since the task had ended. The listing now has the whole answer, and the successor stores it at once.
+
+**What is left** fails about one seed in 1,500: the origin has no two witnesses, the task completes at the winner, and the winner is paused or cut off for the whole next takeover. The seeds' check excuses only a winner that restarts or loses its lease, and I did not widen it.
+An intent, sent to the witnesses with the announcement and awaited by the answer, would shrink the window from the authority lease to a round trip. It would not close it: a successor with the intent and no winner can only say `unknown`, which is still another answer.
+It would also make an offload wait for the second witness wherever that is more than twice as far as the winner. Not built.
+
 ## Following a takeover
 
 - **Wrong guess:** that clients need only try the witnesses. An origin that is up and does not act answered listings and diffs without its failover tasks, so a gateway would have dropped their routes, and `apply` would have
@@ -68,6 +74,8 @@ It now ages there too. `returning_origin` pauses real nodes under updates withou
 
 **A lost origin.** Moving its rows into another site's own table would be a transaction between two tables, with a restart of each task. Instead the directory names a new home for the table (`inherited_origins`).
 Giving it away is then a handback, which stops nothing, and the tasks still outlive their new home. `site remove` cannot do that alone, since it does not change the directory.
+
+Clients follow an inherited table too: `client.json` lists it, a call goes to the witnesses of every table of the site, and a listing is complete only with all of them.
 
 `city init` checks the witnesses and proposes some, but does not choose them. A choice that follows the inventory would replace two at once when sites are added, and that loses the table.
 
@@ -84,7 +92,7 @@ The origin has 1,000 simulated tasks with states of 1 KiB, and gets two bursts o
 | The oldest state from which one starts | Not measured | 7.5 s | 10 s |
 | Acknowledged cancels undone | 0 of 32 | 0 of 33 | None |
 
-Neither checker found a broken promise in that record. The second one disagrees with the report's `holds_per_placement`, since it counts the preload's 1,000 holds. The modes `cut` and `pause` have not run.
+Neither checker found a broken promise in that record. The second one disagrees with the report's `holds_per_placement`, since it counts the preload's 1,000 holds.
 
 | An offload's wait without a fault, p50 and p99 in ms | `continue` | `failover` |
 |---|---|---|
@@ -97,10 +105,63 @@ Neither checker found a broken promise in that record. The second one disagrees 
 | The same, prepared moves | 58, 94 | 88, 211 |
 | Checkpoints travel apart from their rows, with other changes of the leader | 48, 79 | 68, 88 |
 
-**So "unchanged" is still missed on real processes**, by 20 ms at the median. These are single runs on a loaded host, and say little about each change by itself.
+That missed "unchanged" by 20 ms at the median. These are single runs on a loaded host, and say little about each change by itself.
 The protocol is no longer the cause: in the simulator, offloads to the same winner take 31.0 against 30.9 ms, and the rest of its difference is a second round of bids in the first burst, which I did not trace.
 What stands in the way is processor time. At 300 offloads a second the origin's event loop is 70 to 85% busy under either policy, so any further work queues. The profile is flat: the envelopes between the table and
 its own host take about a sixth of that loop, with their handling, and each witness's leader is 18% busy instead of 2%. The confirm also waits for one more local commit, to prove the leadership behind its lease.
+
+### The wait, measured again
+
+`measure-failover DIR waits` alternates three bursts at an origin of each policy in one city, so both meet the same host. 18 processes on 16 cores of the same busy machine, C1. p50 and p99 in ms, for each burst:
+
+| | `failover` | `continue` | Excess at p50, mean |
+|---|---|---|---|
+| 469e7937, after the node's threads changed | 55, 93; 48, 77; 53, 140 | 41, 51; 43, 52; 43, 54 | 9.7 |
+| With both changes below | 55, 84; 46, 62; 51, 121 | 46, 61; 45, 54; 40, 54 | 7.0 |
+| The same again | 50, 82; 49, 62; 47, 92 | 43, 57; 41, 53; 40, 53 | 7.3 |
+
+The old code ran once, and the two changes were not timed apart. Their gain is in the steps that they touch: from the winner's hold to the source's stop 9.5 ms became 9.0, and from there to the winner's commit 16.7 became 14.5 (`continue`: 7.5 and 11.4).
+
+- **One batch instead of two.** A message between a table and its own host went through a queue that only the next batch read. A busy loop's wait is its number of batches, so both directions are now delivered within the batch.
+- **No proof of the leadership for a confirm.** It was needed because a deposed leader can still have the authority lease: its grant could outlast the successor's wait, and it could hear a stop that the successor had ordered.
+  A confirm now repeats the start of a grant that was proven in the last second, and a host stamps its envelopes with its fence, so that a lower ballot ignores them. Such a confirm is then only a delayed message. This is reasoned and simulated, not model-checked.
+- **Not built: passing the host's stop to the table before its commit,** as a site does for its own tasks. A row with the next epoch could then reach the witnesses while the host's next leader restarts the task under the old one.
+  Every row, answer and message about that task would need a second gate.
+- **Not built: sending an answer's row only at each tick.** By my estimate it would save a third of the leader's frames, but only the winner would have the answer for 100 ms instead of one round trip.
+
+**So "unchanged" is still missed, by 7 ms.** About 2 ms are wire time: the table chooses the farthest site more often, and I did not find out why. The rest is spread evenly over the steps at the origin, whose loop also encodes a row for each move and
+exchanges it with three witnesses. In a profile at 300 offloads a second it had 14% more samples than under `continue`. That work is what keeps an answer across a takeover, so a saturated origin cannot have it for nothing.
+The worst p99 is one stall of 70 to 90 ms in the third burst, in any step, at the same moment in all three runs. I suspect the serial collector of the laboratory's nodes, and did not check.
+
+### With 1,000 tasks, from outside
+
+The cases `large_table_*` of `tools/promise-check` end a cut, a pause or a kill of the origin after 2, 3.3, 6, 9.7 and 13 s, each begun in a burst, under 20 clients. The tasks are simulated, so the nodes' own record shows their executions.
+
+| Case | Code | Calls | Executions | Result |
+|---|---|---|---|---|
+| `cut`, stopped by my time limit | Before the two fixes below | | | No verdict. Leases ended at other sites in two of its four cuts |
+| `cut` | The same | 5,673 | 6,255 | Failed: one changed answer, and leases ended at other sites in one of five cuts |
+| `kill` | The same | 8,532 | 10,937 | Passed |
+| `cut` | 60242ced before its last rebase | 5,775 | 6,126 | Passed |
+| `pause` | The same | 5,706 | 7,909 | Passed |
+| `successor`: the first witness fails in each phase, then the origin in its handback | The same | 4,346 | 6,882 | Passed |
+
+No run that had a verdict had an overlap, a falling token, or a lost submission, update or cancel. The rule that no lease ends at a site without a fault came after these runs. On their records it fails the first two and passes the others.
+
+`measure-failover` on 8 cores, one run each:
+
+| The origin is | Tasks at other sites that stopped | The API answers | The last of the others starts | The oldest state | Cancels undone |
+|---|---|---|---|---|---|
+| Cut off, on 0ec5e61a | 0 of 422 | 3.9 s | 10.0 s | 7.3 s | 0 of 22 |
+| Paused, on 60242ced before its last rebase | 0 of 447 | 3.9 s | 9.9 s | 7.5 s | 0 of 20 |
+
+The cuts found two bugs that 6,000 seeds had passed, since seeds check no times and excuse an execution whose lease has ended:
+
+- **Every task at another site stopped.** The first witness changed its leader just as it began to act, as its message counts show, probably because loading the table stalled it. Its next leader waited out that lease like a stranger's, and so did the other witnesses.
+  Two waits of 3.3 s outlast the hosts' leases. A leader whose predecessor holds the promise now campaigns at once, as the origin's always did.
+- **A retry got another token,** since the winner had restarted the task before it listed it. The host now keeps the token and the endpoint of the first execution, in the record that ends it.
+
+After a cut, `bench` reports `state_outdated` for the tasks that were in a handover (23 in one run). Their final states are behind the cut, and they restart from states that are 4 s old, as the manual says. I left the checker as it is.
 
 On real processes, `tools/promise-check` passed `returning_origin` (1,471 calls, 9 faults), `failing_successor` (635 calls, 9 faults), `lost_origin`, `takeover_chats` (153 replies, longest pause 10.3 s) and `large_states`, once each.
 The first four have 12 to 30 tasks. The first three ran before the checkpoints got rows of their own. `failing_witnesses`, which showed the old state, was not repeated.
@@ -122,8 +183,11 @@ They check safety and convergence. The times are checked only by `SiteFailoverTe
 | 4000 to 4399, before urgent rows were pipelined | 0 | |
 | 4400 to 5899, on a23ccc11 before its rebases, which also repeats every answered move | 1 | 4552: the new check's own mistake. The winner completed the task, and lost its disks while the origin reached no two witnesses. That is the case that no protocol avoids |
 | | 1 | 5655: **a livelock.** With an unverified witness a quorum needs all three. Two candidates split them two to one, both resigned, and both surveyed again at the same tick. The one with two promises now keeps them while it raises its ballot |
+| 5900 to 8739, on e1d3ff7f and on 7a2df237 before its rebases | 1 | 7563: a cancel lost an offload's answer (above) |
+| | 2 | 6658 and 8106: the answer was lost with a winner that was paused or cut off (above). **Not fixed** |
+| 8745 to 9548, on 06cff38a and just before it, which also draw a deposed leader | 0 | |
 
-The ranges count from 1,000,000,000. That makes about 4,400 seeds of the 20,000 planned, and none on the final code: a seed took 2.4 to 3 s of a core on the shared host, with a flat profile.
+The ranges count from 1,000,000,000. [A seed costs](seed-cost.md) 1.3 to 2 core-seconds.
 "A promise names its holder" had seemed to replace the design's rank bits. It does for safety, and did not for liveness.
 Seed 5655 passes with the fix alone on the build where it failed. Neither it nor the two earlier loops has a directed test. No seed has run a task twice or lowered a token. Nine seeded bugs each fail a directed test.
 
@@ -144,8 +208,6 @@ Also, a takeover contacts every site of the city, and `TableHost` relies on the 
 
 ## Next steps
 
-1. **Run the remaining seeds** on the final code: `bin/edgebid simulate --random --seeds 1000005900..1000025899`, about 15 core-hours. Add to `FailoverRun` tasks of other policies, sheds, drains, full sites, an inherited table, and the age of the restored state.
-2. **Run `measure-failover` with `cut` and `pause`**, and the pair of waits three times on a quiet host.
-3. **Offload speed.** Pass messages between a table and its own host without envelopes, as a site does for its own tasks.
-4. **Large cities.** A takeover asks every site for a listing, and reads the whole table with ten minutes of answers, whose retention then begins again. Store the hosts that have a lease in the header, and fetch the answers after the tasks.
-5. Clients do not follow an inherited table to the witnesses when its new home fails. They must pass `origin` themselves.
+1. **Seeds.** Add to `FailoverRun` tasks of other policies, sheds, drains, full sites, an inherited table, the age of the restored state, and that no task stops at another site while only the origin and single leaders fail.
+2. **Offload speed.** Find out why a table prefers farther winners than its site.
+3. **Large cities.** A takeover asks every site for a listing, and reads the whole table with ten minutes of answers, whose retention then begins again. It loads them in one step, which can cost the leadership. Store the hosts that have a lease in the header, and fetch the answers after the tasks.

@@ -85,8 +85,10 @@ class LargeTableChecker(FailoverChecker):
                 self.require(version not in promises.refused_versions, "failover.refused_version_ran", task, promises, version)
 
     def check_executions(self, executions_by_task):
+        failed_sites = {fault["site"] for fault in self.faults}
         for task, promises in self.promises.items():
             runs = executions_by_task[task]
+            self.require(all(run.site in failed_sites for run in runs if run.stop_reason == "lease_expired"), "failover.guest_stopped", runs)
             self.require(promises.version or not runs, "P4.refused_submission_ran", task, runs)
             self.require(all(run.end_us <= promises.stopped_us for run in runs), "P2.run_after_cancel", promises, runs)
             for earlier, later in itertools.pairwise(runs):
