@@ -81,10 +81,12 @@ Twice a reported prefill failed likewise, with a pause of 16 s. In both cases th
 |---|---|
 | A larger factor | Argued only. The third, and a slower machine beats it |
 | Extend the deadline while the transfer progresses | Argued only. The first answer would no longer name it |
-| **600 s for an offload or a watermark whose state travels, or whose restores take over 0.4 s** | Chosen. It deletes two bounds. A winner that fails, is silent or passes `startup_timeout_s` is still replaced |
+| 600 s for an offload or a watermark whose state travels, or whose restores take over 0.4 s | Built in 06cff38a, and reverted |
+| **Keep the bounds, and [repair the window](state-congestion.md#a-stalled-winner)** | Chosen |
 
-The price: for those moves, the checker's `source_release_late` now holds at 600 s, so only the report's `source_release_ms` shows a slow release. A caller that needs the room sets `max_preparation_s`, or sheds.
-In the simulator, 1 MiB over 0.5 of a declared 1,000 Mbit/s, and a prefill of 2 s that takes 14, now both move unforced.
+With 600 s, 1 MiB over 0.5 of a declared 1,000 Mbit/s, and a prefill of 2 s that takes 14, both moved unforced in the simulator, with gaps under 0.5 and 0.1 s. It also deleted two bounds.
+But it gave up the 9 s for nearly every chat and tracker, although their winners could meet it. A hung winner would keep an overloaded source for 10 minutes, and `source_release_late` could no longer fail for them.
+The two cases stay as tests that are expected to fail. The full-size run with this rule had a longest gap of 0.9 s, on calmer hosts, and released every source within 9.8 s.
 
 ## A shed measures its uplink
 

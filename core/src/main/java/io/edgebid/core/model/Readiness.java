@@ -5,22 +5,29 @@ package io.edgebid.core.model;
  *
  * @param preparationRequired it cannot serve the task at once, and its executor can prepare it while the source still runs
  * @param loadNanos until the model is loaded; 0 if it is
- * @param transferNanos until its state has left its source, behind those of earlier moves
+ * @param transferNanos until its state has left its source, at that site's declared or measured uplink
+ * @param maxTransferNanos the same if that uplink is congested, and the states of concurrent moves go first
  * @param queueNanos until the restores that were admitted earlier on its devices have ended
  * @param restoreNanos for its own restore, as the task has reported it
  */
 public record Readiness(
-        boolean preparationRequired, long loadNanos, long transferNanos, long queueNanos, long restoreNanos) {
+        boolean preparationRequired,
+        long loadNanos,
+        long transferNanos,
+        long maxTransferNanos,
+        long queueNanos,
+        long restoreNanos) {
     /** A shorter wait for a turn is not worth a worse fit or another bid. */
     public static final long NEGLIGIBLE_QUEUE = Timing.TICK_INTERVAL;
 
     /** For a bid, which knows nothing of the source's uplink. */
     public Readiness(boolean preparationRequired, long loadNanos, long queueNanos, long restoreNanos) {
-        this(preparationRequired, loadNanos, 0, queueNanos, restoreNanos);
+        this(preparationRequired, loadNanos, 0, 0, queueNanos, restoreNanos);
     }
 
-    public Readiness withTransfer(long newTransferNanos) {
-        return new Readiness(preparationRequired, loadNanos, newTransferNanos, queueNanos, restoreNanos);
+    public Readiness withTransfer(long newTransferNanos, long newMaxTransferNanos) {
+        return new Readiness(
+                preparationRequired, loadNanos, newTransferNanos, newMaxTransferNanos, queueNanos, restoreNanos);
     }
 
     /** Returns whether a restore is so long that the previous task's cutover on its device must not wait for it, and goes first. */
@@ -37,14 +44,9 @@ public record Readiness(
         return Math.max(loadNanos, transferNanos) + queueNanos + restoreNanos;
     }
 
-    /**
-     * Returns the time from which a move that may wait takes its deadline. Nothing bounds a transfer or a long restore, since
-     * others share the link and the device, and a stop would not shorten either (journal/timed-bids.md).
-     */
+    /** Returns the same for the slowest transfer. A move that may wait takes its deadline from this. */
     public long getMaxReadyNanos() {
-        return transferNanos > 0 || awaitsCutovers(queueNanos + restoreNanos)
-                ? Cutovers.MAX_PREPARATION
-                : getReadyNanos();
+        return Math.max(loadNanos, maxTransferNanos) + queueNanos + restoreNanos;
     }
 
     public boolean isImmediate() {

@@ -342,7 +342,7 @@ public final class SiteFinder {
                 id,
                 machine,
                 rttMs,
-                transfers.includeTransfer(readiness, source, leavingBytes, bytesPerSecond),
+                transfers.includeTransfer(readiness, source, leavingBytes, rttMs, searchCount, bytesPerSecond),
                 open.result == null ? 0 : open.result.roundCount()));
         if (getRow(open).hasPreparation()) {
             transfers.addTransfer(source, row.getSpec().getId(), leavingBytes);

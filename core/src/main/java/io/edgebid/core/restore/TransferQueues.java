@@ -1,12 +1,14 @@
 package io.edgebid.core.restore;
 
 import io.edgebid.core.leader.LeaderContext;
+import io.edgebid.core.model.Checkpoints;
 import io.edgebid.core.model.Cutovers;
 import io.edgebid.core.model.Readiness;
 import io.edgebid.core.model.Site;
 import io.edgebid.core.model.Timing;
 import io.edgebid.core.proto.Checkpoint;
 import io.edgebid.core.proto.TaskRecord;
+import io.edgebid.core.state.CongestionWindow;
 import java.util.HashMap;
 import java.util.Map;
 
@@ -34,19 +36,27 @@ public final class TransferQueues {
     }
 
     /**
-     * Adds the transfer of a stored state from {@code site} to a winner's {@code readiness}.
+     * Adds the transfer of a stored state from {@code site} to a winner's {@code readiness}. Its bound also holds for a
+     * machine that is so short of processor time that it sends only two chunks in each round trip.
      *
+     * @param searchCount of the moves that are being negotiated, whose states may overtake this one
      * @param bytesPerSecond the rate of that site's moves, or 0 if only its declared uplink is known
      */
-    public Readiness includeTransfer(Readiness readiness, String site, long sizeBytes, long bytesPerSecond) {
+    public Readiness includeTransfer(
+            Readiness readiness, String site, long sizeBytes, double rttMs, int searchCount, long bytesPerSecond) {
         if (sizeBytes == 0 || !context.getDirectory().containsSite(site)) {
             return readiness;
         }
+        Site source = context.getDirectory().getSite(site);
         long queuedBytes = getPrunedQueue(site).totalBytes + sizeBytes;
-        return readiness.withTransfer(
-                bytesPerSecond == 0
-                        ? computeSendNanos(context.getDirectory().getSite(site), queuedBytes)
-                        : computeSendNanos(queuedBytes, bytesPerSecond));
+        long transferNanos = bytesPerSecond == 0
+                ? computeSendNanos(source, queuedBytes)
+                : computeSendNanos(queuedBytes, bytesPerSecond);
+        long congestedNanos = MAX_SLOWDOWN * computeSendNanos(source, queuedBytes + searchCount * sizeBytes);
+        long starvedNanos = sizeBytes
+                / (2 * Checkpoints.MAX_INLINE_BYTES)
+                * (Timing.fromMillis(rttMs) + CongestionWindow.TARGET_DELAY);
+        return readiness.withTransfer(transferNanos, Math.max(congestedNanos, starvedNanos));
     }
 
     /**
