@@ -97,4 +97,47 @@ An earlier run with 300 streams lost two replies. Nodes on one host share a rang
 | 2 | **316, so it failed** | 1,626; 6,935; 7,855 |
 | 3 | 0 | 1,876; 5,023; 6,799 |
 
-The stall of all streams did not recur, which three runs cannot exclude. We did not trace the second run.
+The stall of all streams did not recur, which three runs cannot exclude. The second run's cause [follows](#the-silent-streams-were-the-mock-servers).
+
+## The silent streams were the mock server's
+
+We read the gateway for a lost wake-up, and found none. The tool then got to name the server of each silent stream, and to wait for it. The silence came back in 2 of 6 runs at full size, and in 1 of 3 at half of it.
+Each time, **all streams of one server** had stopped within 0.2 s of each other and never continued, and no node had logged anything.
+
+The mock server's timer iterated over a set of streams. A write to a connection that an adapter had just closed failed at once, which removed that stream from the set. The exception ended the timer, and Netty keeps such an exception to itself.
+By itself, the old server fell silent after 20 closed connections, and the repaired one not within 3,000.
+
+The product's part: an adapter waits 600 s for a silent server, since a prefill or a queue can take that long. Only the model's `probe` ends that sooner. It is a known issue.
+
+## Where a pause goes
+
+With 5,000 streams on 16 cores, and the gateway's own log lines, in ms:
+
+| Step | p50 | p99 |
+|---|---|---|
+| The cutover until the reply is interrupted, which is no part of the pause | 55 | 2,934 |
+| `handed_over` until `started`; from there until `ready` | 133; 261 | 499; 1,270 |
+| `ready` until the gateway's request | 57 | 168 |
+| **That request until its first token** | **2,388** | **4,918** |
+
+The adapters took 6.5 of the 13 cores that they shared with the nodes, the mock servers and the clients, and 11.4 were busy before any move. A winner's adapter had been idle, so it compiled its code just as the moves arrived,
+and a new reply needs several turns of its starved loop. One adapter by itself, while 400 replies of 10 tokens a second begin in 8 s:
+
+| Adapter | Processor time: until loaded; of those 8 s | Then, for each token |
+|---|---|---|
+| As it was, with C1 | 3.3; 6.4 s | 112 to 126 µs |
+| Without Netty's leak detector | 3.4; 5.6 s | 113 to 127 µs |
+| With C2 | 5.9; 13.7 s | 78 to 88 µs |
+| **C1, and 300 conversations with a stub while its server loads** (on busier cores) | 6.9; 3.4 s | 102 µs |
+
+On four quiet cores, even the cold adapter's first token took 73 ms at the median, of which the server's interval is 50. So the pauses are this host's saturation. A token's profile is flat: no method has over 3%.
+The mock servers now have C1 too, and a connection to an IP address skips the thread for name lookups. Neither was measured by itself.
+
+At full size, alternating, both with the mock's bug and C1:
+
+| | Cores stolen in the moves | Placed | Pause p50; p99, ms |
+|---|---|---|---|
+| Without the warm-up | 3.8, 3.1, 2.2 | 2,473, 2,723, 2,910 | 1,081; 3,937. 1,308; 3,469. 1,363; 5,763 |
+| With it | 4.4, 4.0, 0 | 2,307, 2,373, 3,000 | 690; 4,191. 703; 5,427. 342; 1,428 |
+
+The median pause halved, and the p99 did not change on the starved host. There the origin refused the rest of the sheds, whose streams stayed. No stream broke in any run.

@@ -118,6 +118,8 @@ Without stalls, the chosen row changes no figure. Its cost is on a link that has
   But on a link that is really full and empties between turns, the longest gap of states that change wholly grew from 0.4 s to 0.6 to 1.4.
 - **A new path's base round trip** is its first sample less the queue that the other paths see. A stall in that estimate made the base too short, which looks like a queue that never drains.
   Taking the least delay of the last 200 ms instead tripled the queue on a clean narrow link, from 13 to 37 ms.
+- **A busy store's timers are late too.** With the larger limit, that let the window of `trackers` fill the receivers' queues, and final states waited behind them. Its gap p99 was 220, 127 and 168 ms.
+  A store whose thread computes for over a quarter of the time now reports no stall: 105 and 111 ms, against 121 before all of this. The last five runs alternated, on 8 cores.
 - None of this has run on starved hosts at full size.
 
 ## The first second of a burst

@@ -86,7 +86,7 @@ Twice a reported prefill failed likewise, with a pause of 16 s. In both cases th
 
 With 600 s, 1 MiB over 0.5 of a declared 1,000 Mbit/s, and a prefill of 2 s that takes 14, both moved unforced in the simulator, with gaps under 0.5 and 0.1 s. It also deleted two bounds.
 But it gave up the 9 s for nearly every chat and tracker, although their winners could meet it. A hung winner would keep an overloaded source for 10 minutes, and `source_release_late` could no longer fail for them.
-The two cases stay as tests that are expected to fail. The full-size run with this rule had a longest gap of 0.9 s, on calmer hosts, and released every source within 9.8 s.
+The two cases stay as tests that are expected to fail. With the bounds, and before the window's repair, a full-size run on calmer hosts had a longest gap of 0.9 s, and released every source within 9.8 s.
 
 ## A shed measures its uplink
 
