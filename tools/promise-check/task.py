@@ -170,9 +170,11 @@ def run_task(assignment):
         child_pid = os.fork()
         signal.pthread_sigmask(signal.SIG_UNBLOCK, [signal.SIGTERM])
         if child_pid:
+            # The child gets its SIGTERM only after this exit, so a sleep or the interpreter's shutdown would count as the node's delay.
+            signal.signal(signal.SIGTERM, lambda *_: os._exit(0))
             while not stop_times:
                 time.sleep(STEP_PERIOD_S)
-            sys.exit()
+            os._exit(0)
         os.setsid()
     consumer = connect_consumer(assignment)
     if behavior != "unreported":
