@@ -159,7 +159,7 @@ Its running tasks stay. Moving them needs that machine to send their states, whi
 
 ## Round trips between starved leaders
 
-404 of the 497 commits for a latency limit in that run were of two origins whose leaders waited for half of the time. Arrival timestamps remove the wait in the receiver's socket, but not that before the send, or in a virtual network on the same host.
+404 of the 478 commits for a latency limit in that run were of two origins whose leaders waited for half of the time. Arrival timestamps remove the wait in the receiver's socket, but not that before the send, or in a virtual network on the same host.
 Envelopes now have their sender's mean timer delay while it is busy. The lower bound that moves a task leaves out twice the sum of both ends' delays. The upper bound that admits one is unchanged.
 The price is that a link which slows during the starvation is found up to 25 s after its end. The next full-size run had 40 such moves instead of 431, but its hosts also lost less than half as much.
 
