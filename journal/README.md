@@ -30,6 +30,7 @@ Benchmarks are named after their [shapes](../docs/scenarios.md#generating). `pla
 - [Events, history and refusals](events.md)
 - [Transport](transport.md)
 - [Processor time in a burst](burst-cpu.md)
+- [A burst's first use of its code](first-use.md)
 - [Commits and processor time at a leader](leader-cpu.md)
 - [Less work per placement](placement-cpu.md)
 - [Syncs and the cost of a burst](commit-path.md): syncs beside the event loop, fewer probes and a wider warm-up.
