@@ -159,3 +159,21 @@ Our first version did that in a mixed city too, since a new leader takes an unhe
 - The node's warm-up does not run the store.
 - The copies of a task that runs nowhere are not repaired once its last node has restarted.
 - A winner at the origin fetches from the source, although its own site has nearly all of the state.
+
+## Each row, at the release
+
+Single runs on 8 cores of a busy host, with tmpfs. A row that names no commit is as in [the manual](../docs/performance.md#large-states), and did not run again.
+
+| Row | Target | Measured | What stands in the way |
+|---|---|---|---|
+| 150 of 1 MiB, 10 Gbit/s | Gap p99 of 100 ms | 69 ms, shortly before 06cff38a | Met |
+| The same, changing wholly | 100 ms | 58 ms, in the same series | Met. The earlier 133 had busier cores |
+| 100 Mbit/s; 20 declared as 1,000 | 100 ms and the last changes; 1.5 times bytes ÷ bandwidth | 44; 66 ms. 1.16; 1.15 times | Met |
+| 150 of 15 MiB | 100 ms | 105 and 111 ms, at 39857046 | Twelve nodes keep 8 cores 87% busy |
+| A slot of 512 MiB | 80% of the link, and no growing heap | 86% | The task is simulated, and only `-Xmx1g` bounds the heap |
+| Bytes for each one moved: between sites; written | 1.3; 5 | 1.0 to 1.4; 1.0 to 5.2. Changing wholly: 1.1; 6.1, and over 100 Mbit/s 1.6; 18.9 | The copies that bound a crash's loss to 10 s, [while the burst lasts](#what-is-left) |
+| Sixteen chats | 2 s, none forced | 1.55 s, none forced, at 39857046 | Met. A prefill of over twice its reported cost [is still forced](timed-bids.md#no-estimate-bounds-a-transfer) |
+| Cold models; a city that is 97% full (simulated, shortly before 06cff38a) | Gap p99 of 100 ms | 35; 40 ms. Shares of 98.9; 95.2%. Ready after 85; 25 s at p99 | Met. Six cold cutovers were forced, with gaps of up to 85 s. We did not keep the source release |
+| A crash at every step | | `StateCrashTest` and `StoredMoveCrashTest` pass | Met. A voter's disk operations are left to the random runs |
+| States of release 0.5.0 | Open whole, and move both ways | An upgrade under load at 06cff38a moved 89 large states, each verified by its task. `ReleasedDataTest` and `StoredStateTest` have the directed cases | Met. That run failed another rule: two tasks' children worked 10 and 57 ms too long |
+| The old routes | Deleted | 2,150 lines of the blob route remain | A node of release 0.5.0 speaks nothing else, so a [rolling upgrade needs them](#the-blob-route) |
