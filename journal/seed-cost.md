@@ -24,3 +24,15 @@ The rest is the nodes' periodic work on virtual time, which a seed cannot skip w
 
 **Lease extensions** had no fault aimed at them: a worker asks for one only when its renewal is overdue. A new kind of fault for every seed would have changed every seed's draws, and so all the recorded seeds of the seeded bugs.
 One seed in 17 now drops a worker's commands or reports, repeats some of those and of its extension frames late, and arms a further fault at an extension frame.
+
+## What the ordinary seeds found
+
+In one JVM for 10 to 20 minutes, a seed took 1.1 to 1.6 core-seconds, compilation included. 5,882 seeds between 2,000,000 and 2,007,036 ran on five successive builds, and three failed. They were found after the code was frozen, so none is fixed.
+
+| Seed | Commit | Failure | Cause |
+|---|---|---|---|
+| 2004028 | 42e267df | A task restarted from an older state than its origin had stored | The origin's one copy was on a disk that came back stale, and the host with the other three was cut off. The task lost under 7 s of work |
+| 2005442 | 42e267df | The same | The machine that had just received a final state lost its power and its disk, while its site was cut off from the other copies. The task lost under 3 s |
+| 2006413 | fc6d9fdf | `move_dropped` | In a city that is being upgraded, the reconciler drops a winner without a state store, but the selection does not exclude such sites. The one upgraded site with room lost every round on price. The selection should filter them |
+
+The first two are the documented choice to continue from the newest state that can be reached. The seeds' check is stricter than that, and I left it so.

@@ -59,7 +59,7 @@ It now ages there too. `returning_origin` pauses real nodes under updates withou
 
 **A cancel lost the answer** (seed 1000007563). A successor cancelled a task before its winner's listing counted, and then did not reopen the listed request, since the task had ended. The listing now has the whole answer, and the successor stores it at once.
 
-**What is left** fails about one seed in 1,500: the origin has no two witnesses, the task completes at the winner, and the winner is paused or cut off for the whole next takeover. The seeds' check excuses only a winner that restarts or loses its lease, and I did not widen it.
+**What is left** failed two seeds in 6,884: the origin has no two witnesses, the task completes at the winner, and the winner is paused or cut off for the whole next takeover. The seeds' check excuses only a winner that restarts or loses its lease, and I did not widen it.
 An intent, sent to the witnesses with the announcement and awaited by the answer, would shrink the window from the authority lease to a round trip. It would not close it: a successor with the intent and no winner can only say `unknown`, which is still another answer.
 It would also make an offload wait for the second witness wherever that is more than twice as far as the winner. Not built.
 
@@ -153,6 +153,8 @@ No run that had a verdict had an overlap, a falling token, or a lost submission,
 | The origin is | Tasks at other sites that stopped | The API answers | The last of the others starts | The oldest state | Cancels undone |
 |---|---|---|---|---|---|
 | Cut off, on 0ec5e61a | 0 of 422 | 3.9 s | 10.0 s | 7.3 s | 0 of 22 |
+| Killed, on 42e267df | 0 of 440 | 3.8 s | 9.9 s | 7.8 s | 0 of 27 |
+| Cut off, on 42e267df | 0 of 440 | 3.9 s | 9.9 s | 7.2 s | 0 of 32 |
 | Paused, on 60242ced before its last rebase | 0 of 447 | 3.9 s | 9.9 s | 7.5 s | 0 of 20 |
 
 The cuts found two bugs that 6,000 seeds had passed, since seeds check no times and excuse an execution whose lease has ended:
@@ -161,7 +163,7 @@ The cuts found two bugs that 6,000 seeds had passed, since seeds check no times 
   Two waits of 3.3 s outlast the hosts' leases. A leader whose predecessor holds the promise now campaigns at once, as the origin's always did.
 - **A retry got another token,** since the winner had restarted the task before it listed it. The host now keeps the token and the endpoint of the first execution, in the record that ends it.
 
-After a cut, `bench` reports `state_outdated` for the tasks that were in a handover (23 in one run). Their final states are behind the cut, and they restart from states that are 4 s old, as the manual says. I left the checker as it is.
+After a cut, `bench` reports `state_outdated` for the tasks that were in a handover (23 and 7 in two runs). Their final states are behind the cut, and they restart from states that are 4 s old, as the manual says. I left the checker as it is.
 
 On real processes, `tools/promise-check` passed `returning_origin` (1,471 calls, 9 faults), `failing_successor` (635 calls, 9 faults), `lost_origin`, `takeover_chats` (153 replies, longest pause 10.3 s) and `large_states`, once each.
 The first four have 12 to 30 tasks. The first three ran before the checkpoints got rows of their own. `failing_witnesses`, which showed the old state, was not repeated.
@@ -186,8 +188,9 @@ They check safety and convergence. The times are checked only by `SiteFailoverTe
 | 5900 to 8739, on e1d3ff7f and on 7a2df237 before its rebases | 1 | 7563: a cancel lost an offload's answer (above) |
 | | 2 | 6658 and 8106: the answer was lost with a winner that was paused or cut off (above). **Not fixed** |
 | 8745 to 9548, on 06cff38a and just before it, which also draw a deposed leader | 0 | |
+| 9549 to 12796, on 42e267df and fc6d9fdf | 0 | |
 
-The ranges count from 1,000,000,000. [A seed costs](seed-cost.md) 1.3 to 2 core-seconds.
+The ranges count from 1,000,000,000. From 5900 on, 6,884 seeds ran, of the 20,000 planned. [A seed costs](seed-cost.md) 1.3 to 2 core-seconds.
 "A promise names its holder" had seemed to replace the design's rank bits. It does for safety, and did not for liveness.
 Seed 5655 passes with the fix alone on the build where it failed. Neither it nor the two earlier loops has a directed test. No seed has run a task twice or lowered a token. Nine seeded bugs each fail a directed test.
 
