@@ -50,7 +50,7 @@ All voters take a snapshot at the same index, and apply their deferred entries a
 
 - The entry count, 2,048, caused a snapshot of a large ledger for each MiB of small commits. It is now 16,384, so the rule by bytes decides, and that waits for the end of a burst until the log is twice as long.
   The entries that are kept before a snapshot were limited only by their count, and now also to 4 MiB.
-- A follower applied 128 KiB at a time, for about 13 ms in a profile. It now applies 8 KiB a millisecond. **The table shows no gain from that.** We kept it for logs that grow ten times as fast, as in `metro`, and have not measured it there.
+- A follower applied 128 KiB at a time, for about 13 ms in a profile. It now applies 8 KiB a millisecond. **The table shows no gain from that.** We kept it for logs that grow ten times as fast, as in `metro`, and have not measured it there. [A background thread](dense-bursts.md#the-committed-ledger) has since replaced it.
 
 ## A saturated leader was deposed
 
