@@ -65,6 +65,24 @@ Every run placed 100% without a violation, and lost at most 1% to the hypervisor
 - **One disk stands in for 128.** It gets 150 MiB and 600 flushes a second before the burst, and 17,000 to 26,000 writes a second in it. The quarter slice on a disk was as fast as on tmpfs (375 against 362 ms).
   The later build's run was the slower one. Its disk did half the work with syncs three times as long, and one run each cannot tell the disk's part from the build's.
 
+## `herding`
+
+**It is still slower than release 0.5.0.** These ran alternately on 32 cores, with `--processes-per-site 3 --aot-cache off --idle-s 8 --ready-timeout-s 0` and tmpfs.
+
+| One run each | Wait p50; p99, ms | Placed | Messages a request | The driver's send lag at p50, ms |
+|---|---|---|---|---|
+| 0.5.0 | 264; 397 | 3,000 | 1.89 | 2.5 |
+| 2ce41485 | 430; 596 | 3,000 | 2.06 | 12.7 |
+
+A second pair lost 18 and 19% to the hypervisor. There 0.5.0 had 414 `unknown` answers, and the later build hit our timeout before its report.
+
+- The client refused nothing in that run, against 4 and 25 calls [before its throttle changed](origin-loop.md#herding-on-one-host).
+- **The extra messages are probably an effect of the load, and not of the protocol.** In the simulator, a city of 14 sites takes 3.49 for a request, against 3.76 in 0.5.0.
+- That city did not show the regression: on 4 saturated cores each, its p99 was 664 ms against 749. Its profile had 13% in the compiler and 5% in the sampler, before the second change above. The idle nodes alone took a third of the cores.
+- We have no profile of 0.5.0 to compare with, so the cause is not traced. The driver was already late, so the next step is to compare both builds' idle time just before the burst, at full size.
+
+`stadium` did not run on one host.
+
 ## Tenfold overload
 
 The scenario of [the limiter's entry](one-limiter.md#a-limit-in-the-client-on-evidence-of-a-stall) ran once at f4088e8c, with 24 processes on 2 cores. **Goodput is as before, and the onset is worse.** It placed 2,000 against 2,095, and 2,702 requests ended as `unknown` against 1,609.
