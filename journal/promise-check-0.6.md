@@ -138,13 +138,79 @@ Each case repeated in the simulator, and passed when the extensions' frames were
 
 This round did not cover the state store's changes after 11ae6e6d, a flood on cores that suffice, six voters with witnesses on such cores, a leader slow enough to extend leases on real processes, site failover, upgrades, narrow uplinks, or the production JVM profile.
 
+## Starved nodes, racks and the final code
+
+A fourth model, which wrote none of the code, repeated the check. The promises were the same after the manual's rewrite. It added `--faults starved` and `mixed`, `failing_racks` and `large_dark_origin`.
+Each row ran once, on 8 cores of a shared host, with `--jvm-option=-XX:ActiveProcessorCount=3`. A `live` row has `--executor process --rate 20` and three nodes a site unless it says otherwise.
+Faults leave out the pauses in which stale disks are copied. The calls of a failover case leave out retries.
+
+### The final code, 2ce41485
+
+| Command | Nodes | Calls | Faults | Result |
+|---|---|---|---|---|
+| `live --faults machine --seed 31` | 12 | 2,483 | 23 | Passed. Longest wait 1,629 ms, restarts within 3.7 s, at most 5.7 s of work lost |
+| `live --faults site --seed 32` | 12 | 3,124 | 15 | **Failed** `api.duration_not_carried` for one task, and finding 13 for five executions. Longest wait 1,820 ms, at most 3.7 s lost |
+| `live --faults shutdown --executor server --processes-per-site 6 --seed 34` | 12 | 1,822 | 3 | Passed. No work lost |
+| `live --faults starved --seed 35` | 12 | 1,665 | 23 | Passed. Longest wait 1,898 ms, oldest hold 2.85 s |
+| `live --faults unstable --workload fleet --seed 36` | 12 | 1,487 | 20 | Passed. Longest wait 1,428 ms |
+| `live --faults disk --seed 37` | 9 | 1,218 | 18 | Passed. Longest wait 1,091 ms |
+| `failing_witnesses --faults mixed --seed 33` | 12 | 1,012 | 21 | Passed. At most 4.3 s lost |
+| `failing_chats --faults mixed --seed 38` | 9 | 227 replies | 11 | Passed. 128 moves and restarts; longest pause 9.2 s |
+
+No run had an overlap, an overcommit, a lost task, an altered state or a changed answer. The task of 1 s worked for 1.23 s, just after several nodes had restarted on the same cores; saturation is inferred from steps up to 0.48 s apart.
+Eight completed tasks ran again, within the documented limit: six on an isolated machine, and two whose whole site was killed within 20 ms of their last work.
+
+### Earlier commits
+
+| Commit | Command | Nodes | Calls | Faults | Result |
+|---|---|---|---|---|---|
+| 0ec5e61a | `large_states`, for the first time | 14 | | 3 | Passed |
+| 0ec5e61a | `failing_witnesses` | 12 | 802 | 14 | Passed |
+| 0ec5e61a | `failing_racks` | 15 | | 4 | Passed |
+| 0ec5e61a | `live --faults starved --seed 21` | 12 | 2,957 | 40 | **Failed:** finding 11 |
+| faf565f1 | `failing_chats --faults mixed`, `large_dark_origin` | 9, 15 | 208 replies, 538 | 8, 2 | Passed. Restarts within 10.4 s, the API back in 4.0 s |
+| e71f38dc | `live --faults mixed --processes-per-site 4 --seed 22` | 12 | 2,819 | 20 | **Failed** `api.duration_not_carried` in 12 reads: see the forking task below |
+| e71f38dc | `live --workload flood --executor simulated --rate 40 --faults machine --seed 23` | 9 | 48,871 | 6, and the floods' cuts | **Failed** by a mistake of the checker, which showed finding 12. No late or `unknown` answer |
+| 4f86770a | `live --faults starved --seed 21` | 12 | 2,957 | 44 | **Failed** by a mistake of the checker. Finding 11 did not recur |
+| 4f86770a | `good_rollout`, `power_cut` | 9, 14 | | | Passed |
+| 42e267df | `failing_witnesses --faults mixed --seed 5` | 12 | 916 | 19 | Passed |
+| 42e267df | `live --faults mixed --executor server --processes-per-site 6 --seed 24` | 12 | 2,660 | 10 | Passed |
+
+11. **A leader that ran for 5 ms in every 100 offered its leadership only after 2.0 s.** One cancel got `unknown`, and one hold lived for 3.13 s. It now [hands over sooner](slow-machines.md).
+12. **An offload named a deadline of 599 s instead of its own.** It had taken over the return of a task that had just become ready, and that path of the reconciler forgot the winner's bid. Fixed in e47d7ed9, with a test in `WorkingSourceTest`.
+13. **Open, in the checker: `recovery.lease_expired_at_healthy_host` assumes three witnesses**, but a city of three or four sites has one. Each of the five leases ended while its origin and one other site had no quorum, or just afterwards.
+    That this site was the witness is inferred from the districts, since the record does not name witnesses. The rule is unchanged.
+
+Reading the changes since 0ec5e61a found no unsafe one: the event loop that changes threads, the ledger that is applied in the background, the handover of a starved leader, and a failover table's confirms without a new proof.
+A restarted site of five or six voters now addresses one voter of each other site first, and all after 2 s. Its check for a rollback still waits 3 s, so that has less slack if the first voters are down.
+
+### Changes of the checker
+
+| Rule | Change |
+|---|---|
+| `events.execution_without_start` | Stricter. Only a fault between the execution and its origin excuses it, and only if the execution ended before the report could arrive. Both records that hid its damage now detect it |
+| `P3.placed_without_reservation` | It required a commitment during the request. A request that takes over a preparation makes none, so an earlier one counts if it is on the named machine, unreleased and not yet started. Its damage is still detected. The flood's record now passes |
+| `status.unreachable_not_shown` | It took the new starvation of a whole site for a cut. That record now passes |
+| The forking task | Its child gets SIGTERM once the parent has exited, and the parent first slept and shut Python down. Such tasks worked a median of 36 to 47 ms past their completion, and others not at all. The parent now exits at once; the limit of 200 ms is unchanged |
+
+### Changed tests
+
+| Where | Verdict |
+|---|---|
+| `seeded-bugs.txt` in a46f5afe..0ec5e61a | As strict. Seeds are only tried first, three must still fail, and the rewritten mutation skips the same sync |
+| `SlowDiskCheckpointTest` | The lost case is back, on the state store, and also bounds the states' age. No simulated test had collected a running node's states for a backup |
+| `RadiusTest` | The bound went with its rule. `BidderScorerTest` has the case that it served: room beyond the radius is still asked |
+| `SlowTransferTest` | A new case had raised the latency limit of all from 150 to 900 ms. The others have 150 again. A shed refuses 23 instead of 22, since it first measures the uplink |
+| `SlowLeaderMonitorTest` | Each old case has a successor there, in `ProcessorMeterTest` or in `SlowLeaderTest`. The 30 s between handovers are now four times the cost, on purpose |
+| `DurabilityCheck` | New exception, accepted: `started: false` while the source still runs and is cut off from its origin. No protocol avoids it |
+
 ## Not checked
 
-- `large_states` has never run. `power_cut` ran twice after e0f2878b, which addresses finding 4. In the first run two restarted nodes crashed, since two threads of the laboratory's link emulator shared one map.
-  The second, with that fixed, passed.
+- On the final code: racks, floods, rollouts by `apply`, backups, an origin that stays dark, and six voters under any fault but SIGTERM. Several kinds of each profile ran only once, and `shutdown` had three of its eight.
+- `power_cut` ran three times after e0f2878b, which addresses finding 4. In the first run two restarted nodes crashed, since two threads of the laboratory's link emulator shared one map.
+  The others, with that fixed, passed.
 - That the failover cases detect a broken protocol: they have no damages or mutations yet.
-- The gateway under more than two faults.
 - Real power loss. SIGKILL keeps the page cache, so only the simulator tests the overlapping syncs of the log and the store.
-- States over 3 MiB, a full store, and narrow uplinks, on real processes.
+- States over 24 MiB, a full store, and narrow uplinks, on real processes.
 - The gateway's TCP addresses and tunnels, images, cgroups and logs.
-- The workloads `surge`, `policy`, `fleet` and `failing`, and the older `statuses` cases, on this release.
+- The workloads `surge`, `policy` and `failing`, and the older `statuses` cases, on this release.
