@@ -20,3 +20,13 @@ an origin could avoid the case by refusing every award that might start late. So
 That refusal is not built either. With a stop of up to 0.7 s, it would refuse requests after about 0.5 s although a site has room, to avoid an answer that is true.
 
 Test: `DurabilityCheckTest.allowsUnstartedPlacementIfTheCutOfAnEarlierBidderDelayedTheAward`, expected to fail.
+
+## A late start while the source is cut off
+
+Seed 163172 failed after unrelated changes of timing. Its origin was cut off one way, changed its leader, and won the offload of a remote task itself. The new leader did not yet know that the source was silent.
+No suspend reached the source, so the answer was `started: false` with `delay: fault`. The checker looked for faults only between the origin and the winner, which were one site.
+
+No protocol avoids this case, since the cut can also begin just after the award, and a start beside a running source would run the task twice. The checker now accepts it if, at the answer, the source still ran and was cut off from the origin.
+A first version accepted a cut at any time of the request, which an existing test of the checker rejected.
+
+Test: `DurabilityCheckTest.allowsUnstartedMoveOnlyWhileItsRunningSourceIsCutOff`.

@@ -128,6 +128,7 @@ record DurabilityCheck(RunIndex run, Consumer<Violation> violations) {
                                 || run.hasLargeCheckpoint(task.id())
                                 || wasSlowToStop(task, origin, host, wait)))
                 && !run.isDisrupted(origin, host, wait)
+                && !isCutFromRunningSource(task, request, origin, wait)
                 && !mayLearnOfCompletion(task, origin, wait)
                 && !run.getDeclarations().hasReload(origin, host, wait)) {
             violations.accept(Rule.NOT_STARTED_WITHOUT_FAULT.createViolation(
@@ -155,6 +156,14 @@ record DurabilityCheck(RunIndex run, Consumer<Violation> violations) {
                                                                 && wait.contains(source.stopUs())))))
                         .isPresent()
                 && !canServeAtOnce(task, host, wait);
+    }
+
+    /** No winner may start while the source runs, and no suspend reaches a source that is cut off from its origin. */
+    private boolean isCutFromRunningSource(TaskTimeline task, HistoryLine request, String origin, Interval wait) {
+        return task.findSource(request).stream()
+                .filter(source -> source.endUs() > wait.endUs())
+                .flatMap(source -> run.getFaults().listDisconnections(origin, source.site()).stream())
+                .anyMatch(outage -> outage.overlaps(new Interval(wait.endUs() - 1, wait.endUs())));
     }
 
     /** A completion that a fault kept from the origin ends the task's rerun on arrival, and with it a move of that rerun. */

@@ -123,6 +123,22 @@ class DurabilityCheckTest extends CheckerFixture {
         assertNoViolation();
     }
 
+    @ParameterizedTest
+    @CsvSource({"2010, 3600, 0", "3450, 3600, 1", "2200, 2100, 1"})
+    void allowsUnstartedMoveOnlyWhileItsRunningSourceIsCutOff(double cutMs, long stopMs, int expectedCount) {
+        record.addSubmit(1000, "a", createPlaced(1030, DISTANT, true))
+                .addConfirmedHold("a", DISTANT, 1005, 1025)
+                .addRun("a", DISTANT, 0, 1025, stopMs, Reason.SUSPENDED)
+                .addRequest(new Offload(2000.0, "a", ORIGIN), createPlaced(3400, HOST, false))
+                .addPartition(DISTANT, cutMs, 3550)
+                .addConfirmedHold("a", HOST, 2005, 3650)
+                .addRun("a", HOST, 0, 3650, END_MS, null);
+        assertThat(Checker.findViolations(record.build()))
+                .extracting(Violation::rule)
+                .filteredOn(rule -> rule == Rule.NOT_STARTED_WITHOUT_FAULT)
+                .hasSize(expectedCount);
+    }
+
     @Test
     void requiresHoldForUnstartedPlacement() {
         record.addSubmit(1000, "a", createPlaced(2900, HOST, false))
