@@ -141,3 +141,24 @@ At full size, alternating, both with the mock's bug and C1:
 | With it | 4.4, 4.0, 0 | 2,307, 2,373, 3,000 | 690; 4,191. 703; 5,427. 342; 1,428 |
 
 The median pause halved, and the p99 did not change on the starved host. There the origin refused the rest of the sheds, whose streams stayed. No stream broke in any run.
+
+## Each row, at the release
+
+Three runs of 2ce41485 at full size, with the repaired mock server. A loop at idle priority kept each core awake, and under 0.15 cores were stolen.
+Each placed and continued all 3,000 streams, and none broke, was silent or had a token out of sequence.
+
+| Run | Pause p50; p99; maximum, ms | A token's delay at p99: before the moves; in them |
+|---|---|---|
+| 1 | 637; 2,455; 3,697 | 280; 1,576 |
+| 2 | 421; 1,262; 1,905 | 221; 1,353 |
+| 3 | 307; 1,482; 1,767 | 75; 726 |
+
+The 26 cores of the nodes, adapters and clients are still saturated in the moves, which also delays the streams that stay. Only the second row below ran again for this table.
+
+| Row | Target | Measured | What stands in the way |
+|---|---|---|---|
+| The OpenAI SDK and `llama-server`, through moves and a kill | Whole replies; 300 ms | Whole; [100 to 211 ms](gateway.md) | Met |
+| 3,000 of 10,000 streams move in 10 s | None fails | None, in three runs | Met. Their pauses are above |
+| Lines of code: chat; camera | 0; under 100 | 0; 88, in the detector, the sender and the consumer | Met. `tracker.py` has a further 87 |
+| 10,000 streams of 30 tokens a second | 2 ms at p99 | [1.3 ms](#result), and 5.3 with stolen time. 7 to 9% more processor time than nginx | Met on a quiet host |
+| `apply` of a failing version | One batch; all on the old version; not 0 | [One camera; all 48; 1](rollouts.md#result) | Met |

@@ -162,16 +162,19 @@ Our first version did that in a mixed city too, since a new leader takes an unhe
 
 ## Each row, at the release
 
-Single runs on 8 cores of a busy host, with tmpfs. A row that names no commit is as in [the manual](../docs/performance.md#large-states), and did not run again.
+Unless a row names another commit, these are single runs of 2ce41485 with tmpfs, three cities at once on a host of 32 cores: `trackers` on 16, and the others on 8 each.
+A loop at idle priority kept each core awake. None had a violation or a forced cutover.
 
 | Row | Target | Measured | What stands in the way |
 |---|---|---|---|
-| 150 of 1 MiB, 10 Gbit/s | Gap p99 of 100 ms | 69 ms, shortly before 06cff38a | Met |
-| The same, changing wholly | 100 ms | 58 ms, in the same series | Met. The earlier 133 had busier cores |
-| 100 Mbit/s; 20 declared as 1,000 | 100 ms and the last changes; 1.5 times bytes ÷ bandwidth | 44; 66 ms. 1.16; 1.15 times | Met |
-| 150 of 15 MiB | 100 ms | 105 and 111 ms, at 39857046 | Twelve nodes keep 8 cores 87% busy |
-| A slot of 512 MiB | 80% of the link, and no growing heap | 86% | The task is simulated, and only `-Xmx1g` bounds the heap |
-| Bytes for each one moved: between sites; written | 1.3; 5 | 1.0 to 1.4; 1.0 to 5.2. Changing wholly: 1.1; 6.1, and over 100 Mbit/s 1.6; 18.9 | The copies that bound a crash's loss to 10 s, [while the burst lasts](#what-is-left) |
+| 150 of 1 MiB, 10 Gbit/s | Gap p99 of 100 ms | 69 ms, on a busy host shortly before 06cff38a | Met |
+| The same, changing wholly | 100 ms | 38 ms, and 58 in that earlier series | Met |
+| 100 Mbit/s; 20 declared as 1,000 | 100 ms and the last changes; 1.5 times bytes ÷ bandwidth | 83; 70 ms. 1.15; 1.15 times | Met |
+| 100 Mbit/s, changing wholly | 184 ms; 1.5 times | **311 ms**, at a median of 98. 1.31 times | Untraced. 78fffb45 had 171, and single runs cannot tell a regression from noise. On virtual time, the longest gap varies from 0.25 to 0.45 s with the seed |
+| A shed of 50 over 20 Mbit/s, declared as 1,000 | Released in 10 s | 17 placed and 33 refused. 8.5 s, with gaps of up to 166 ms | Met |
+| 150 of 15 MiB | 100 ms | **201**, 90 and **113 ms**, at medians of 17 to 19 | The p99 is the second longest gap. In the first run, the cores waited for their hypervisor for 199 s in all. On 8 cores, the long gaps came while other states filled the same connection, and we infer that the last changes wait behind those |
+| A slot of 512 MiB | 80% of the link, and no growing heap | 89% | The task is simulated, and only `-Xmx1g` bounds the heap |
+| Bytes for each one moved: between sites; written | 1.3; 5 | 1.0 to 1.2; 1.0 to 5.0, and once **5.8**. Over 20 Mbit/s **1.4; 5.1**. Changing wholly: 1.0; **6.4**, and over 100 Mbit/s **2.0; 19.9** | The copies that bound a crash's loss to 10 s, [while the burst lasts](#what-is-left) |
 | Sixteen chats | 2 s, none forced | 1.55 s, none forced, at 39857046 | Met. A prefill of over twice its reported cost [is still forced](timed-bids.md#no-estimate-bounds-a-transfer) |
 | Cold models; a city that is 97% full (simulated, shortly before 06cff38a) | Gap p99 of 100 ms | 35; 40 ms. Shares of 98.9; 95.2%. Ready after 85; 25 s at p99 | Met. Six cold cutovers were forced, with gaps of up to 85 s. We did not keep the source release |
 | A crash at every step | | `StateCrashTest` and `StoredMoveCrashTest` pass | Met. A voter's disk operations are left to the random runs |
