@@ -34,9 +34,11 @@ class ControlSocketTest {
             def connect():
                 connection = socket.socket(socket.AF_UNIX)
                 connection.connect(os.environ['EDGEBID_SOCKET'])
-                return connection.makefile('rw')
+                # In text mode, a write discards the lines that were read ahead.
+                return connection.makefile('rwb')
             def send(channel, text):
-                print('edgebid:' + text, file=channel, flush=True)
+                channel.write(f'edgebid:{text}\\n'.encode())
+                channel.flush()
             """;
     /** Appends a byte to its state at its stop. It has no handler for SIGTERM. */
     private static final String SUBSCRIBER = """
@@ -161,7 +163,7 @@ class ControlSocketTest {
                 channel, paths = connect(), {}
                 send(channel, 'subscribe')
                 send(channel, 'loaded')
-                for line in iter(channel.readline, ''):
+                for line in iter(channel.readline, b''):
                     instruction = json.loads(line)
                     op, id = instruction['op'], instruction['id']
                     if op == 'start':
