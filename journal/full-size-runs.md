@@ -287,3 +287,18 @@ One run each of 0ec5e61a with G1 and C1, on two sets of hosts (A and B), with 1.
 
 What remains of `metro`'s wait and gap when each site's voters share a host and idle cores poll? The slice had no origin above 240 requests a second, 16 peers instead of 119, and too few hosts to meet a slow one.
 Beside it, the slice of the busiest origin runs on 15 hosts with C1, and on 15 with C2 and its cache, to choose the JVM for the last runs.
+
+One run each of d6d8dd00, which cost 164 core-hours, a quarter of it for provisioning. Every node was ready after 119 s. The median host lost 4%, and 4 hosts of 120 lost 10% or more, against 58 before.
+
+| | Placed | Wait p50; p99, ms | Gap p50; p99; maximum | Violations |
+|---|---|---|---|---|
+| `metro`, C1 | 94.8% | 123; 1,981 | 36; 96; 896 | 858 `unknown` answers, all at the busiest origin |
+| Its other 19 origins | 98.7% | 115; 257 | | None |
+| The slice, C1 | 100% | 98; 246 | | None |
+| The slice, C2 with its cache | 96.4% | 106; 585 | | None |
+
+- **The busiest origin's host was saturated**, at 83% busy and 7% stolen: its leader took 1.4 cores, five followers that also run tasks 0.5 each, and 18 machines of other sites 1.5 in all. A profiler ran in two of them.
+  From 7 s, the leader computed or sent for 30% of the time, waited for a core for 40%, and was in GC pauses for 20%. A snapshot fell into that second, but cost its loop only about 60 ms.
+  It then placed almost nothing for 3 s, and lost its term. So a leader with a third of a core, at 1,200 requests a second, has no goodput. No follower was better off.
+- So the origins' hosts now get no other machines, and their leader gets four cores of its own. The young generation is pre-touched with C1 too.
+- With C2, the slice needed 375 s until it was ready, against 80, and its compilers took a quarter of a core during the burst. The last runs use C1, as an installed node now does.
