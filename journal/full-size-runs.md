@@ -302,3 +302,7 @@ One run each of d6d8dd00, which cost 164 core-hours, a quarter of it for provisi
   It then placed almost nothing for 3 s, and lost its term. So a leader with a third of a core, at 1,200 requests a second, has no goodput. No follower was better off.
 - So the origins' hosts now get no other machines, and their leader gets four cores of its own. The young generation is pre-touched with C1 too.
 - With C2, the slice needed 375 s until it was ready, against 80, and its compilers took a quarter of a core during the burst. The last runs use C1, as an installed node now does.
+
+## Question for several hosts: the release
+
+Which targets does 2ce41485 meet at full size? `metro` runs three times, then `metro-faults` and `herding`, on 120 hosts. `stadium` runs on 40 of them, beside `stadium-x10` on the other 80. Every run that starts is reported.
