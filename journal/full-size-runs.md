@@ -306,3 +306,5 @@ One run each of d6d8dd00, which cost 164 core-hours, a quarter of it for provisi
 ## Question for several hosts: the release
 
 Which targets does 2ce41485 meet at full size? `metro` runs three times, then `metro-faults` and `herding`, on 120 hosts. `stadium` runs on 40 of them, beside `stadium-x10` on the other 80. Every run that starts is reported.
+
+In that `metro-faults`, the restarted sites' voters listened after 5 to 11 s, and their other machines after 3. Is that because six of them start on one host? It runs once more, with each site's voters on different hosts.
