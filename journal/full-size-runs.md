@@ -218,9 +218,9 @@ Beside them, `metro-small` and `metro-small-faults` show what the same build doe
 At 2,700 requests a second on average, nothing broke. The leader's loop is the limit there: it computed or sent for 65% of the time, and was busy during 60 of the 68 slowest answers.
 We gave the hosts back before the other two slices had their reports, at the limit that we had set for their cost. The 1,200-site shape `wide` did not fit the simulator's heap of 14 GB even at its normal size, so its burst was not doubled.
 
-## What stands in the way now
+## What stood in the way of 39786450
 
-This replaces [the earlier list](#what-stands-in-the-way-and-the-next-steps).
+This replaced [the earlier list](#what-stands-in-the-way-and-the-next-steps), and [the release's](where-the-time-goes.md#what-stands-in-the-way) replaces it.
 
 | Obstacle | Measurement | Next step |
 |---|---|---|
@@ -308,3 +308,28 @@ One run each of d6d8dd00, which cost 164 core-hours, a quarter of it for provisi
 Which targets does 2ce41485 meet at full size? `metro` runs three times, then `metro-faults` and `herding`, on 120 hosts. `stadium` runs on 40 of them, beside `stadium-x10` on the other 80. Every run that starts is reported.
 
 In that `metro-faults`, the restarted sites' voters listened after 5 to 11 s, and their other machines after 3. Is that because six of them start on one host? It runs once more, with each site's voters on different hosts.
+
+All eight runs finished, and cost 635 core-hours. [The tables](where-the-time-goes.md#the-release-at-full-size) and [the manual](../docs/performance.md#a-city-with-state-at-full-size) have their figures.
+A run of `metro` takes 270 s, of which 105 pass until every node is ready. The next one can start while the driver checks the record.
+
+- With a host to itself, the busiest origin did not collapse in any of the three runs. Its leader took up to 1.4 cores. [A site whose voters are all starved](slow-machines.md#results) still does.
+- With spread voters, `metro-faults` had no violation, and a median wait of 143 ms against 112. So neither layout is fair to every target.
+- Faults were applied 53 to 258 ms after they were due, against 300 to 820, with their code loaded beforehand and in the new layout. That time ends when a killed process has exited and its supervisor has answered.
+- `stadium` and `herding` each ran 85 s longer, for a few moves that loaded a model at their winner.
+
+## The simulator at full size
+
+One run each, with three processes a site and `--ready-timeout-s 0`. None had a violation or an `unknown` answer. The 1,200-site cities ran at e71f38dc without idle time, so half of their placements were cold.
+A doubled burst has 60,000 requests and `--demand 1.5`, so it exceeds the spare capacity.
+
+| City | Placed share | Wait p50; p99, ms | Gap p99 | Messages a request | Moves to make room | Processor time, min |
+|---|---|---|---|---|---|---|
+| `metro` without states, 2ce41485, `--idle-s 100` | 100% | 78; 103 | 29 | 4.8 | 0 | |
+| `wide` | 93.6% | 91; 271 | 62 | 3.8 | 264 | 23 |
+| `wide`, doubled | 86.8% | 141; 670 | 144 | 6.5 | 4,069 | 31 |
+| `dense`, doubled | 96.2% | 55; 123 | 30 | 2.8 | 1 | 30 |
+
+- **The placed share gives way first.** In the doubled `wide`, 2,252 refusals were avoidable and 8 were for time. We did not trace why `wide` places less than the 94.9% of earlier releases, or double it again.
+- Those cities fit a heap of 13 to 18 GB with three processes a site. The earlier attempt had one for each of their machines.
+- **`metro` with its states did not finish.** We had blamed their bytes, but the simulator already keeps only 1/64 of those. With every machine as a process, 22 GB were live and still growing when we stopped it after 20 minutes, and half of that was byte arrays.
+  We did not find whose they are. Its profile is flat, with 13% in the simulated disks.

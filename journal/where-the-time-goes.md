@@ -356,7 +356,7 @@ One run each, on 120 hosts of 8 cores, with the changes of 09814f64. The method 
 
 ## The nearly final code at full size
 
-One run each of 39786450 with the changes of 8a46422e, 3cca9450 and 4bf2ae54, on 120 fresh hosts with one first leader on nearly each. [The manual](../docs/performance.md#a-city-with-state-at-full-size) has the violations.
+One run each of 39786450 with the changes of 8a46422e, 3cca9450 and 4bf2ae54, on 120 fresh hosts with one first leader on nearly each. `metro` had 811 violations, 701 of them `unknown` answers. `metro-faults` had 537, nearly all of them late starts at restarted sites.
 
 | | `metro`, C2 | Limit | `metro-faults`, C1 | Limit |
 |---|---|---|---|---|
@@ -403,6 +403,68 @@ In `metro-faults`, all of the 300 had met a fault. The waits of `metro` follow t
 | More | 6,827 | 275 | 803 | 1,579 |
 
 The first row also misses the target, although its followers and other bidders may have been on slow hosts. So better hosts alone may not reach it.
+
+## The release at full size
+
+2ce41485 ran `metro` three times in a row on the same 120 hosts of 8 cores, in [a layout](full-size-runs.md#question-for-several-hosts-which-layout-is-fair) that keeps the hosts' tunnel out of commits and lets idle cores poll.
+The median host was 28% busy and lost 3% to its hypervisor; 10, 3 and 7 hosts lost 10% or more. No run had a violation, an `unknown` answer or a change of leader. Each cell has the three runs.
+
+**Most of the gain over the last table is the layout's.** The code before these changes had a p99 of 406 ms in the old layout and 171 in this one, on a slice. We did not run it in this layout at full size.
+
+| ms | Measured | Limit | Ratio |
+|---|---|---|---|
+| Wait p99 | 197, 190, 217 | 63 | 3.0 to 3.4 |
+| Service gap p99 | 74, 67, 84 | 16 | 4.3 to 5.4 |
+| All answered | 10,037, 10,060, 10,057 | 9,983 | 1.0 |
+| All sources released | 13,992, 13,051, 12,717 | 9,949 | 1.3 to 1.4 |
+
+The wait's limit is two round trips at the radius of 31 ms, the client's 1.2 ms, and three syncs of the median voter, which are free on tmpfs. The gap's is one way at that radius. Unlike the earlier limits, these count nothing for the hosts' network.
+They also ignore that 55 sites have disks of 3.5 ms, which adds 10 ms to a wait between two of them, and the chats' prefill.
+
+| Phase, ms | Since its request: p50 | p99 | Since the first request: half finished | 90% | Last |
+|---|---|---|---|---|---|
+| Winner's hold, 113 sites | 26, 26, 26 | 61, 59, 77 | 9,407, 9,442, 9,407 | 9,835, 9,843, 9,846 | 9,951, 9,951, 9,952 |
+| Winner's commit | 75, 76, 75 | 143, 140, 157 | 9,460, 9,488, 9,450 | 9,877, 9,894, 9,896 | 10,003, 10,006, 10,018 |
+| Answered, 20 origins | 105, 105, 105 | 197, 190, 217 | 9,907, 9,911, 9,916 | 9,982, 9,956, 9,968 | 10,037, 10,060, 10,057 |
+| Source stopped, 475 machines | 105, 98, 108 | 2,063, 1,988, 2,310 | 9,408, 9,374, 9,387 | 10,245, 10,133, 10,186 | 13,900, 12,989, 12,630 |
+| Ready, 660 to 706 machines | 99, 99, 101 | 1,866, 1,752, 1,994 | 7,740, 7,619, 8,138 | 10,105, 10,024, 10,188 | 13,926, 13,018, 12,663 |
+| Source released, 18 origins | 170, 164, 170 | 2,143, 2,040, 2,363 | 10,907, 10,825, 11,150 | 12,005, 12,167, 12,397 | 13,992, 13,051, 12,717 |
+
+| Until 90% were answered in the first run, % of the time | Event loop: computing | Sending | Waiting for a core | GC pause | Idle | Disk busy | Mean sync, ms |
+|---|---|---|---|---|---|---|---|
+| Top origin's leader | 31 | 6.3 | 8.7 | 0.6 | 53 | 85 | 4.2 |
+| 20 origins' leaders | 30 | 4.1 | 1.3 | 0.1 | 65 | 23 | 1.5 |
+| 96 winners' leaders | 16 | 2.2 | 2.0 | 0.0 | 80 | 11 | 1.9 |
+| 600 followers | 4.5 | 0.5 | 1.2 | 0.1 | 94 | 9.5 | 1.8 |
+| 2,173 other machines | 1 | 0 | 0 | 0 | 98 | 1 | 1.9 |
+
+The other two runs are within 5 points of each figure. **The nodes mostly wait**, for two round trips and four commits in sequence.
+
+- **The last answers had an origin on a slow disk**: 217, 232 and 167 of the 300 slowest. Next came an origin's leader that waited for a core (42, 45, 20), and hosts that their hypervisor slowed (4, 3, 69).
+- **The last to be ready had more work**: chats' prefill (66, 72, 40) and large states (21, 25, 32). Their tasks ran at the source meanwhile.
+
+| The first run's placements, ms | Count | Over 150 | Wait p50; p99 | Of that, beyond two round trips |
+|---|---|---|---|---|
+| One round, fast disks | 7,898 | 127 | 97; 159 | 27; 93 |
+| A slow disk at the winner | 5,859 | 137 | 103; 162 | 38; 101 |
+| At the origin | 7,989 | 596 | 107; 204 | 44; 147 |
+| At both | 7,391 | 627 | 113; 200 | 53; 131 |
+| Further rounds | 629 | 304 | 148; 339 | 102; 277 |
+| All of the first 2 s, before the peak | 2,452 | 17 | 99; 145 | 32; 83 |
+
+### What stands in the way
+
+| Target | Measured | Obstacle, and the measurement that shows it |
+|---|---|---|
+| `metro`: wait p99 of 150 ms, and 250 at each origin | **197, 190, 217**; **297**, 225, 243 | **Commits in sequence on disks that states keep busy.** The same requests without state and slow disks (`stadium-x10`) take 121. Without state but with those disks, the simulator gives 103, so selection and round trips leave 47 ms. The top origin's disk is busy for 85% of the time, and slow origins have 68% of the waits over 150. We did not separate the cost of states from that of the disks on real nodes. Next: three commits instead of four, and small periodic states outside the log |
+| | | **Further rounds** are 2.1% of the placements, and half of them take over 150 ms. That alone uses up the 1% |
+| `metro`: placed share, gap, source release | Met in each run | The 234, 0 and 325 refusals were `no_capacity`. All of the first run's were offloads with a limit of 20 ms, 230 of them at one origin. We did not trace why the runs differ |
+| `metro-faults`: wait p99 of 500 ms, no `unknown` | 349 with grouped voters; **518** with spread ones | Met in the first. Of the 300 slowest answers, 268 and 216 had met a fault. The origin that lost its leader had a p99 of 593 ms in both |
+| No violation | **5,181**; none | **Six voters that restart on one host** listened after 5 to 11 s, against under 5 on different hosts. Their sites' tasks then started after 10.2 to 15.7 s, against 5.3 to 8.1, and the checker allows 10 |
+| Ready again within 6 s and a prefill, at p99 | Met for lost machines. For lost sites, **23 s** for chats; **26 s** for cameras and **29** for chats | 13 and 75 tasks started only after their dead host had restarted. Of those, 9 and 34 had a stored state and had come to that host just before; those that we read then **continued elsewhere from its copy of about 1 s of work**. The others have a limit of 20 ms and went back to it; we did not check whether another site had room |
+| `herding`: 150 ms | Met once: 145 | |
+| `stadium`: 130 ms | **174** | It had 40 hosts, with three sites' voters on each. Of its 30 slowest answers, 23 were at the busiest origin, whose host lost 23% meanwhile. It is slower than `stadium-x10` on 80 hosts, so the load is not the cause. We did not repeat it on more hosts |
+| `metro-small` on one host: 120; 100 ms | **335, 265; 109, 102** at eba78d98 | [Its peak needs all 32 cores](first-use.md#what-stands-in-the-way) |
 
 ## How `bench` measures
 
