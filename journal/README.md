@@ -55,7 +55,7 @@ Benchmarks are named after their [shapes](../docs/scenarios.md#generating). `pla
 - [Metrics, alerts, logs and the API's description](monitoring.md)
 - [Installation and live changes](installation.md)
 - [Trying it as a new user](new-user.md)
-- [A manual of 32,000 words](manual.md)
+- [A shorter manual](manual.md)
 - [The dashboard and the HTML report](dashboard.md)
 - [Final measurements](final-measurements.md)
 - [Design review](design-review.md)

@@ -1,4 +1,4 @@
-# A manual of 32,000 words
+# A shorter manual
 
 ## Problem
 
@@ -11,7 +11,7 @@ Such a sentence is true and cannot be used: `checkpoints.md` listed the special 
 |---|---|
 | Shorter sentences with the same facts | Not done. The old pages were already too dense for a newcomer |
 | Few, long pages | Not done. Code, error messages and tests name 14 pages, and a reader looks up one topic |
-| **State each rule again, and cut what no user can act on or observe** | Chosen: 32,600 words, and 2,100 in the changelog |
+| **State each rule again, and cut what no user can act on or observe** | Chosen: 32,800 words at the release, and 2,100 in the changelog |
 
 What stayed: every configuration key, limit, error, format and upgrade step that a user meets. What went: the thresholds of heuristics, which are named constants with comments in the code; the order of steps inside one mechanism, which its journal entry has;
 and the fixes of each release, which the bug entries list. The checker's exceptions kept their causes and lost their time windows. Three short pages became sections.
