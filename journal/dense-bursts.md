@@ -51,26 +51,34 @@ Only the first burst and the watermark gained more than the runs differ.
 
 ## The targets
 
-| Benchmark | Target | Measured | What stands in the way |
-|---|---|---|---|
-| 1,500 offloads at once, p99 | 200 ms | **244, 242, 230** | The event loop works for 140 to 160 ms of it, and the round trips take up to 36 |
-| 8,000 at once | All placed, 800 ms | All placed; **984, 960, 1,042** | One thread, at 108 to 119 µs a move, where 90 are allowed |
-| 15,000 at once | No `unknown` | None in three runs | |
-| Syncs of 10 ms, p99 | 100 | **106, 105, 132**, on a busy host with C1 | Four syncs and two round trips are 62, and the rest is that host's wake-ups |
-| Syncs of 40 ms, p99 | 270 | **286, 279, 285** just after the disks had slowed down; 243, 245 later | See below |
-| [A leader at a tenth of its speed; with syncs of 100 ms](slow-machines.md) | At most 20% more | 2 to 8%; 0% more, in one simulated run each | |
-| `stadium-x10` on separate hosts | 98%, 140 ms | Not run again. [Last](one-limiter.md#decision): 98.7%, **365 ms** | [`metro`](where-the-time-goes.md) has replaced it at full size |
-| 5,000 over the watermark | 2 s | 1.16, 1.04, 1.03 | |
-| An idle leader with 8,000 tasks | 3% of a core | **8.1%** in one run with C1 on a busy host | See below, and [the states' bytes](idle-leader.md#periodic-states) |
+2ce41485 ran three times on 32 quiet cores, with the options of an installed node, which [has C1](default-compiler.md). The bursts are those above, without the second one of 1,500. The figures with C2 are repeated from there.
+The syncs' rows have three sites of six voters on 12 cores, and two bursts of 300 offloads in 5 s for each run. The idle rows are `tools/measure/measure-idle-leader` on 10 cores. Both had a smaller heap and, the latter, a shorter warm-up.
 
-The dense rows are with C2, which [an installed node no longer uses by default](default-compiler.md). With C1 they are slower, and we have no such three runs.
+| Benchmark | Target | Installed, C1 | With C2 | What stands in the way |
+|---|---|---|---|---|
+| 1,500 offloads at once: p99, ms | 200 | **424, 357, 347** | **244, 242, 230** | The event loop works for 250 to 310 ms of it, or 140 to 160 with C2. The round trips take up to 36 |
+| 8,000 at once: placed | All | **7,555, 7,278, 7,203** | All | One thread, at 144 to 162 µs a move, or 108 to 119 with C2, where 90 are allowed |
+| Their p99, ms | 800 | **1,358, 1,181, 1,272** | **984, 960, 1,042** | The same |
+| 15,000 at once: `unknown` | 0 | 0, 0, 0 | 0, 0, 0 | Met. But C1 placed only 1,866, 6,183 and 2,476 |
+| Syncs of 10 ms: p99, ms | 100 | 81 to 86 | | Met |
+| Syncs of 40 ms | 270 | 215 to 233 | | Met |
+| 5,000 over the watermark, s | 2 | 1.58, 1.15, 1.21 | 1.16, 1.04, 1.03 | Met |
+| An idle leader with 8,000 tasks, % of a core | 3 | **4.1, 3.7, 3.4** | | See below. With half of them elsewhere: 4.3, 4.0, 3.9 |
+| With 2 KiB of state each | 3 | **10.9, 9.8, 8.7** | | [The states' bytes pass through the leader](idle-leader.md#periodic-states). With half elsewhere: 13.8, 13.9, 11.8 |
+| [A leader at a tenth of its speed; with syncs of 100 ms](slow-machines.md): the rise of the p99 | 20% | 2 to 8%; 0% | | Met in one simulated run each, of d6d8dd00 |
+| `stadium-x10` on separate hosts | 98%, 140 ms | Not run again | | [Its last run](one-limiter.md#decision) had 98.7% and **365 ms**. [`metro`](where-the-time-goes.md) ran in its place |
+
+The earlier idle figures, 6.6% and 22 to 28%, are from a busy host, so the difference is not all a gain.
 
 **The event loop's profile is flat, and waits for memory.** Its largest entries are the encoding of log entries, 6%, and the look-ups of a reservation and of a task, 4 and 3%. A move allocates 33 KB, and each of its four steps
 meets rows that the thousand other open moves have pushed out of the cache. Encoding on another thread would gain those 6%, and reach neither target. That takes rows of fewer objects, or two threads for the tasks of one origin.
 
-**Running times are not what an idle leader lacks.** In a profile with C1, recording them was a tenth of its time, so we did not make them rarer. A leader without any task took 3.2% in that run, and its follower 1.8%, mostly in waking up.
+**An idle leader mostly pays for waking up.** One of three voters without any task took 1.4 to 1.7% in the same runs. The origin's also has five followers and eight other workers, and stores 1,100 running times a second.
+Storing those more rarely for tasks without a duration might close the rest. We did not build it: they were a tenth of a profile on a busy host, and failure histories and quarantines read them too.
 
 ## Open
 
 - After a disk has become much slower, its syncs stop overlapping for about 0.9 s: `OverlapLimit` compares them with the earlier ones, and tries again only after 16. The first 50 offloads of such a burst took up to 319 ms with syncs of 40.
+  On a busy host, bursts that each followed such a change had a p99 of 279 to 286 ms, and those with syncs of 10 had 105 to 132.
+- Of 15,000 at once, C1 sometimes places a quarter of what it places of 8,000. We take the cost of reading and refusing the others for the cause, and did not trace it.
 - An origin whose host was saturated at full size answered nothing for 3 s. Its leader had a third of a core, and its bids arrived over a second late. Its profile is as flat as any other. We did not find which queue held them.
