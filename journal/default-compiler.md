@@ -31,6 +31,9 @@ The large, pre-touched young generation applies to both, as measured. At full si
 
 `tune` stays as an option, since C2 wins about a quarter under sustained or repeated load at one origin. The laboratory's production profile follows: it has a cache only with `--aot-cache on`.
 
+**Later runs contradict the first reason.** [On 32 quiet cores](dense-bursts.md#the-targets), three runs each, C2 did win the first burst: a p99 of 230 to 244 ms against 347 to 424 for 1,500 at once, and it placed all of 8,000, where C1 refused 6 to 10%.
+They came after the code was frozen and measured at full size with C1. The default now rests on the restart, the start's cost and [a slice of `metro`](full-size-runs.md), and should be decided again.
+
 ## C1 from a cache, which failed
 
 The JVM can also compile every trained method with C1 at the start (`AOTReplayTraining` and `AOTCompileEagerly`), which would cover real sockets and files as no warm-up in memory does.

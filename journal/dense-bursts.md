@@ -66,7 +66,7 @@ The syncs' rows have three sites of six voters on 12 cores, and two bursts of 30
 | An idle leader with 8,000 tasks, % of a core | 3 | **4.1, 3.7, 3.4** | | See below. With half of them elsewhere: 4.3, 4.0, 3.9 |
 | With 2 KiB of state each | 3 | **10.9, 9.8, 8.7** | | [The states' bytes pass through the leader](idle-leader.md#periodic-states). With half elsewhere: 13.8, 13.9, 11.8 |
 | [A leader at a tenth of its speed; with syncs of 100 ms](slow-machines.md): the rise of the p99 | 20% | 2 to 8%; 0% | | Met in one simulated run each, of d6d8dd00 |
-| `stadium-x10` on separate hosts | 98%, 140 ms | Not run again | | [Its last run](one-limiter.md#decision) had 98.7% and **365 ms**. [`metro`](where-the-time-goes.md) ran in its place |
+| `stadium-x10` on separate hosts | 98%, 140 ms | 100%, 121 ms | | Met in [one run](where-the-time-goes.md#the-release-at-full-size), on 80 hosts with grouped voters |
 
 The earlier idle figures, 6.6% and 22 to 28%, are from a busy host, so the difference is not all a gain.
 

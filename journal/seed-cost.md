@@ -36,3 +36,12 @@ In one JVM for 10 to 20 minutes, a seed took 1.1 to 1.6 core-seconds, compilatio
 | 2006413 | fc6d9fdf | `move_dropped` | In a city that is being upgraded, the reconciler drops a winner without a state store, but the selection does not exclude such sites. The one upgraded site with room lost every round on price. The selection should filter them |
 
 The first two are the documented choice to continue from the newest state that can be reached. The seeds' check is stricter than that, and I left it so.
+
+## The release's seeds
+
+19,183 further ordinary seeds, between 2,007,044 and 2,026,239, ran on 6b595508 at 0.9 core-seconds each. Two failed. Neither lost data or ran a task twice, and neither is fixed.
+
+| Seed | Failure | What is known |
+|---|---|---|
+| 2015880 | `answer_deadline` | One of three voters was down and another paused. For 3 s after that pause, answers were late or `unknown`. The seed passes on 0ec5e61a, which does not show that the cause is new |
+| 2025372 | A node exited | `LocalNode.mayFoundGroup` took the first element of an empty list |
